@@ -908,7 +908,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 915 | [An unknown NGAP extension lost its message](bug-915-an-unknown-extension-loses-a-message.md) | Fixed | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |
 | 1316 | [A phone and UEs failed the roll call](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Traced: the judge's fault, which is fixed, and starved edges | `TestAPhoneThatFoundNoAddressDuringTheRollCallMayMissIt` |
 | 2015 | [A barred UE's address was given out before it was told](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Fixed | `TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt` |
-| 2260 to 2262 | [Starved edges lost sessions, bills and credit](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | **Open**, not traced | None |
+| 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
+| 2262 | [Starved edges stranded credit](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | **Open**, not traced | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed for a death. **Open** for a cut. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
@@ -993,7 +994,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2204 | [After a takeover, a call between two UEs of one edge waited for its core's answer](resuming-an-edge.md#calls-between-two-ues-of-one-edge-bug-2204) | Fixed; it still hears its own delay, which is a limit | `TestASuccessorGoesOnUnseen` |
 | 2205 | A test gNB swallowed a first message while it was being set up, and its UE waited 15 s | Fixed | The audit's schedule `edges` |
 | 2206 | [A slow edge kept its calls on a dead replica](resuming-an-edge.md#a-slow-edge-kept-its-calls-on-a-dead-replica-bug-2206) | Fixed | `TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne` |
-| 2207 | [A fetch that crosses takeovers of both edges can lose its session](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/19507` |
+| 2207 | [A fetch that crossed takeovers of both edges could lose its session](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
 | 2208 | [A packet that is refused during a takeover can be billed](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/12795` |
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed | `TestEdgesThatFail` |
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed, but `edge-deaths` still drops calls at full size | `TestRestarts` |
@@ -1005,3 +1006,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
 | 2600 | A prepaid UE overdrew by 2 kB. Its receiver was a lying phone in two halves: one denied 5 kB, which the other then admitted | A limit | `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits`. The seeds of edges do not yet recognise it. |
 | 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits 100 ms for it | `TestIdleUEs` |
+| 2570 | [A starved edge told UEs of their bars up to 43 s late](starved-edges.md#a-bar-was-late-2570) | Fixed | `TestStarvedEdges` |
+| 2571 | [Starved edges left UEs unserved behind voice that nobody heard](starved-edges.md#ues-went-unserved-2571) | Fixed, down to the time that the moves themselves need | `TestSignallingsShareGrowsWithItsWait`, `TestALargeBatchIsTakenInPartsThatAge`, `TestStarvedEdges` |
+| 2572 | A UE went by Xn to another gNB and back while its edge was being taken over. The gNB's error about the connection's former ID closed the present one, so the UE heard no page. | Fixed | `TestStarvedEdges` |

@@ -20,6 +20,9 @@ import (
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
 	e.budget.current.uplink += uint64(len(batch))
+	if e.n3Waited = 0; len(batch) > 0 {
+		e.n3Waited = batch[len(batch)-1].Waited
+	}
 	for _, d := range batch {
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}

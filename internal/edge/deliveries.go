@@ -56,7 +56,7 @@ func (e *Edge) takeTurn(u *ue) {
 // tendDeliveries gives out the turns that are due.
 func (e *Edge) tendDeliveries() {
 	d := &e.deliveries
-	if e.proxy.Yields() || e.nextTimer() <= e.now {
+	if e.proxy.Yields() || e.timers.next() <= e.now {
 		d.holdBack(e.now)
 	}
 	for left := dismissedPerFlush; left > 0 && len(d.queue) > 0 && d.allows(e.now); left-- {

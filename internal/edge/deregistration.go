@@ -81,7 +81,7 @@ func (e *Edge) shutOut(u *ue) {
 		return
 	}
 	if e.now < u.barStandsAt {
-		e.after(&u.barWatch, u.barStandsAt.Sub(e.now), func() { e.applyBar(u) })
+		e.promptly(&u.barWatch, u.barStandsAt.Sub(e.now), func() { e.applyBar(u) })
 		return
 	}
 	e.failDeparture(u, n2.OtherProcedure)

@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/free5gc/nas/ie"
 
@@ -82,7 +83,9 @@ type Edge struct {
 	plan         plan
 	callers      map[session.Address]*ue // those that are in a call
 	timers       timers
-	datagram     []byte // the one that is being sent on N3
+	promptTimers timers
+	n3Waited     time.Duration // the latest datagram that was read there
+	datagram     []byte        // the one that is being sent on N3
 
 	outbox    []outgoing
 	keeper    keeper
@@ -125,7 +128,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		byTMSI:       map[n2.TMSI][]*ue{},
 		bySubscriber: map[session.IMSI]*ue{},
 		search:       search{byName: map[n2.TMSI]*untold{}},
-		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]struct{}{}},
+		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]session.NodeID{}},
 		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},
 	}
 	p, err := proxy.New(cfg, core, e.downlink)
@@ -175,8 +178,9 @@ func (e *Edge) configure(t *federation.Topology) {
 func (e *Edge) Flush(now mono.Time) mono.Time {
 	e.now, e.flushed = now, true
 	e.hearCore()
+	e.promptTimers.run(now)
 	if !e.proxy.Yields() {
-		e.runTimers()
+		e.timers.run(now)
 		e.restoreSome()
 	}
 	admitAt := e.tendEntrance()
@@ -191,7 +195,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
 		if !e.hearCore() && !e.hasChanges() {
-			return min(next, e.inherited.dueAt(now), e.nextTimer(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
+			return min(next, e.inherited.dueAt(now), e.timers.next(), e.promptTimers.next(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
 		}
 	}
 }

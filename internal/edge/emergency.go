@@ -109,7 +109,7 @@ func (e *Edge) watchBar(u *ue) {
 	if !u.barred || u.emergencyOnly || e.isToBeDismissed(u) {
 		return
 	}
-	e.after(&u.barWatch, barWatchEvery, func() {
+	e.promptly(&u.barWatch, barWatchEvery, func() {
 		if e.isShutOut(u) && !u.inHandover() {
 			e.ended(u, session.CauseBarred)
 		} else {

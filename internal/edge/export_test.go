@@ -30,7 +30,7 @@ func (e *Edge) SetBudget(now mono.Time, calls int) { e.budget.calls, e.budget.re
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {
-	timers := len(e.timers)
+	timers := e.Timers()
 	for _, u := range e.search.all { // it is paged for an hour, whatever has become of it
 		if u.timer.runs() {
 			timers--
@@ -58,7 +58,7 @@ func (e *Edge) NamesListed() int {
 }
 
 // Timers counts all that run.
-func (e *Edge) Timers() int { return len(e.timers) }
+func (e *Edge) Timers() int { return len(e.timers) + len(e.promptTimers) }
 
 // EchoRequests counts the rounds of the first gNB.
 func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }

@@ -241,7 +241,11 @@ func (e *Edge) errorIndicated(g *gnb, m *n2.ErrorIndication) {
 	if m.Cause != n2.UnknownLocalID && m.Cause != n2.InconsistentRemoteID {
 		return
 	}
-	if c := e.named(g, m.PartialIDs); c != nil {
+	c := e.named(g, m.PartialIDs)
+	switch {
+	case c == nil:
+	case m.RAN != nil && c.hasRANID && c.RAN != *m.RAN && m.Cause == n2.UnknownLocalID: // its UE has left by Xn, and has come back under another ID
+	default:
 		e.closed(c)
 	}
 }

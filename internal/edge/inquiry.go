@@ -178,7 +178,11 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 }
 
 func (e *Edge) passAnswerOn(f *fetch) {
-	e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: f.conn.AMF, name: f.name, pdu: f.answer}, f.isAmbiguous()}))
+	note := &answerNote{fetchNote: fetchNote{conn: f.conn.AMF, name: f.name, pdu: f.answer}}
+	if !f.isAmbiguous() {
+		note.rand = f.relayed
+	}
+	e.proxy.Say(e.now, f.challenger, notes.Append(nil, note))
 }
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
@@ -211,7 +215,7 @@ func (e *Edge) proves(q *inquiry, x *context, note *answerNote) bool {
 		return false
 	}
 	answered, resStar := answerIn(*keys, note.pdu, q.vector)
-	if answered && resStar == nil && !note.ambiguous {
+	if answered && resStar == nil && note.rand == q.vector.RAND {
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
 	}

@@ -101,7 +101,7 @@ func (e *Edge) describe(r *record, u *ue) {
 	if u.lastGNB != nil {
 		r.lastGNB = n2.GNBID(u.lastGNB.ID)
 	}
-	r.recordHead = recordHead{r.isUrgent(), r.isInCall(), u.tmsi, u.formerTMSI}
+	r.recordHead = recordHead{r.isUrgent() || u.barred, r.isInCall(), u.tmsi, u.formerTMSI}
 }
 
 // recall is the inverse of describe, but for the connection and the handover.

@@ -185,9 +185,11 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	case *successorNote:
 		e.successorNoted(from, note)
 	case *pageNote:
-		for _, g := range e.gnbs {
-			e.pageAt(g, note)
-		}
+		e.pageFor(from, note)
+	case *dismissalAsk:
+		e.dismissalAsked(from, note)
+	case *dismissalNote:
+		e.dismissStranger(note)
 	}
 }
 

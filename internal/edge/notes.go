@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{}, &dismissalAsk{}, &dismissalNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -79,7 +79,7 @@ type challengeNote struct {
 // answerNote carries the stranger's answer back.
 type answerNote struct {
 	fetchNote
-	ambiguous bool // see fetch.isAmbiguous
+	rand [16]byte // of the one challenge that it can be an answer to, or zero. Its holder may have drawn another since.
 }
 
 // pageNote asks for a UE to be paged, under each name that it may have.
@@ -117,7 +117,7 @@ func (n *challengeNote) Code(c *wire.Codec) {
 
 func (n *answerNote) Code(c *wire.Codec) {
 	n.fetchNote.Code(c)
-	c.Bool(&n.ambiguous)
+	c.Fixed(n.rand[:])
 }
 
 func (n *pageNote) Code(c *wire.Codec) {

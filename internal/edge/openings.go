@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // A whole footprint can wake at once, which takes seconds of the loop's time. So the first messages of new connections wait here,
@@ -40,8 +42,8 @@ type openings struct {
 	waiting int
 	unkept  []*opening // those that have come in this turn
 	lastID  uint64
-	byName  map[n2.TMSI]*opening // the latest of each name that waits
-	sought  map[n2.TMSI]struct{} // the names whose next message is to join endings
+	byName  map[n2.TMSI]*opening       // the latest of each name that waits
+	sought  map[n2.TMSI]session.NodeID // the names whose next message is to join endings, and the other edge that has asked for that, or zero
 }
 
 // opening is a first message. One that has become urgent is in two queues.
@@ -50,7 +52,8 @@ type opening struct {
 	message *n2.InitialUEMessage // nil once it has been taken
 	name    n2.TMSI              // that it claims, or zero
 	since   mono.Time
-	id      uint64 // of its record, or zero
+	holder  session.NodeID // the other edge that has sought it, or zero
+	id      uint64         // of its record, or zero
 }
 
 // Waking returns how many first messages and pages wait for TakeOpenings.
@@ -68,7 +71,7 @@ func (e *Edge) enqueue(o *opening) bool {
 	q, plain := &e.openings, unverified(o.message.NAS)
 	o.name = claimedName(plain)
 	emergency := asksForEmergency(plain)
-	_, sought := q.sought[o.name]
+	holder, sought := q.sought[o.name]
 	if q.waiting >= 2*maxOpenings || q.waiting >= maxOpenings && !emergency && !sought {
 		e.counters[OpeningsDropped]++
 		return false
@@ -83,7 +86,7 @@ func (e *Edge) enqueue(o *opening) bool {
 		q.byName[o.name] = o
 	}
 	if o.name != 0 && sought {
-		q.seek(o.name)
+		q.seek(o.name, holder)
 	}
 	return true
 }
@@ -112,16 +115,16 @@ func asksForEmergency(b []byte) bool {
 }
 
 // seek makes the message under a name urgent, or else the next that comes.
-func (q *openings) seek(name n2.TMSI) {
+func (q *openings) seek(name n2.TMSI, holder session.NodeID) {
 	if o := q.byName[name]; o != nil {
 		delete(q.sought, name)
-		q.endings = append(q.endings, o)
+		o.holder, q.endings = cmp.Or(holder, o.holder), append(q.endings, o)
 		return
 	}
 	if len(q.sought) == maxSought {
 		clear(q.sought)
 	}
-	q.sought[name] = struct{}{}
+	q.sought[name] = cmp.Or(holder, q.sought[name])
 }
 
 // isWaking reports whether a message under one of a UE's names waits.
@@ -166,6 +169,9 @@ func (e *Edge) takeFrom(queue *[]*opening, room int) int {
 			delete(q.byName, o.name)
 		}
 		e.N2(e.now, o.from, m)
+		if o.holder != 0 {
+			e.askOfDismissal(o.holder, o.name)
+		}
 	}
 	return room
 }

@@ -24,3 +24,8 @@ func (e *Edge) Behind(now mono.Time) {
 	e.entrance.nextAt = max(e.entrance.nextAt, now)
 	e.deliveries.holdBack(now)
 }
+
+// Waited returns for how long the oldest timer or message from another edge has. It leaves out UEs that wake, which can wait.
+func (e *Edge) Waited(now mono.Time) time.Duration {
+	return max(now.Sub(min(e.timers.next(), now)), e.proxy.Waited(now))
+}

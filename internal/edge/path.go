@@ -21,7 +21,7 @@ import (
 // every request, since they waited in its socket beside the packets. While its path is down, the proxy keeps its UEs' downlink.
 //
 // Invariant: a request counts as unanswered only when nothing but loss explains it. Its answer has had time to come out of order,
-// and the gNB has shown that it does not skip so many: see echolimit.go.
+// it is not in the edge's own socket and cannot have been dropped there, and the gNB has shown that it does not skip so many: see echolimit.go.
 //
 // A gNB that has never answered, or answers too few, has no rounds. All that it is sent is billed.
 const (
@@ -52,6 +52,7 @@ type path struct {
 	usedIn     uint64        // the round of the last packet
 	answeredIn uint64        // the latest round whose request was answered, with none before it still awaited
 	latest     uint64        // the latest whose request was answered at all
+	overflowIn uint64        // the latest whose answer the edge's own socket may have dropped
 	early      []earlyAnswer // those beyond answeredIn, by round
 	former     []formerTunnel
 	mute       backoff
@@ -127,7 +128,7 @@ func (e *Edge) usePath(g *gnb) {
 
 func (e *Edge) askSoon(g *gnb) {
 	if !g.path.prover.runs() {
-		e.after(&g.path.prover, proveAfter, func() { e.echo(g) })
+		e.promptly(&g.path.prover, proveAfter, func() { e.echo(g) })
 	}
 }
 
@@ -151,7 +152,7 @@ func (e *Edge) reopenPath(id uint32, round uint64) *proxy.Path {
 
 func (e *Edge) watchPath(g *gnb) {
 	g.path.answered, g.path.heardUplink, g.path.used = false, false, false
-	e.after(&g.path.timer, pathEvery, func() { e.lookAtPath(g) })
+	e.promptly(&g.path.timer, pathEvery, func() { e.lookAtPath(g) })
 }
 
 func (e *Edge) lookAtPath(g *gnb) {
@@ -176,7 +177,7 @@ func (e *Edge) lookAtPath(g *gnb) {
 		p.used, p.misses = false, 0
 	}
 	staysDown := p.down && p.misses > 0
-	e.setPath(g, staysDown || p.misses > missesAllowed+p.limit.patience())
+	e.setPath(g, staysDown || p.misses > missesAllowed+p.limit.patience()+int(e.n3Waited/pathEvery))
 }
 
 // echo ends a round with a request.
@@ -245,11 +246,25 @@ func (e *Edge) takeAnswer(g *gnb, round uint64, byEcho bool) {
 	}
 	p.answered, p.early = true, slices.Insert(p.early, at, answer)
 	if round > p.latest {
-		e.watchLimit(g, round-p.latest-1)
+		e.watchLimit(g, p.skippedBetween(p.latest, round))
 		p.latest = round
 	}
 	e.settlePath(g)
 	e.trustPath(g)
+}
+
+// N3Overflowed says that the edge's own socket has dropped datagrams, before any later one is given to FromGNBs.
+func (e *Edge) N3Overflowed() {
+	for _, g := range e.gnbs {
+		if !g.path.down {
+			g.path.overflowIn = g.path.Asked
+		}
+	}
+}
+
+// skippedBetween returns how many requests between two rounds the gNB has not answered, as far as the edge can know.
+func (p *path) skippedBetween(earlier, later uint64) uint64 {
+	return later - 1 - min(max(earlier, p.overflowIn), later-1)
 }
 
 // beginRounds follows a gNB's first answer.
@@ -283,9 +298,9 @@ func (e *Edge) settlePath(g *gnb) {
 	e.stop(&p.reordering)
 	taken := 0
 	for _, a := range p.early {
-		skipped, waitLeft := a.round-1-p.answeredIn, a.waitsUntil.Sub(e.now)
+		skipped, waitLeft := p.skippedBetween(p.answeredIn, a.round), a.waitsUntil.Sub(e.now)
 		if skipped > 0 && waitLeft > 0 {
-			e.after(&p.reordering, waitLeft, func() { e.settlePath(g) })
+			e.promptly(&p.reordering, waitLeft, func() { e.settlePath(g) })
 			break
 		}
 		if skipped > p.limit.excused && p.limit.isUndecided() {

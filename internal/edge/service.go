@@ -38,7 +38,7 @@ func (e *Edge) page(u *ue) {
 			tries++
 			e.callFor(u, tries)
 		}
-		e.after(&u.paging, pagingWait, try)
+		e.start(&u.paging, pagingWait, try, e.isToBeDismissed(u))
 	}
 	try()
 }
@@ -67,8 +67,12 @@ func (e *Edge) callFor(u *ue, try int) {
 }
 
 func (e *Edge) pageThrough(edges []session.NodeID, names *pageNote) {
+	say := e.proxy.Say
+	if names.ending {
+		say = e.proxy.SayAtOnce
+	}
 	for _, edge := range edges {
-		e.proxy.Say(e.now, edge, notes.Append(nil, names))
+		say(e.now, edge, notes.Append(nil, names))
 	}
 }
 
@@ -76,7 +80,7 @@ func (e *Edge) pageAt(g *gnb, names *pageNote) {
 	page := func(name n2.TMSI) {
 		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAIs: e.network.trackingAreas(g), TMSI: name})
 		if names.ending {
-			e.openings.seek(name)
+			e.openings.seek(name, 0)
 		}
 	}
 	page(names.name)

@@ -9,7 +9,8 @@ import (
 
 // timer calls expire at a time. The zero timer is stopped.
 type timer struct {
-	place  int // one more than its index in timers, or zero
+	place  int32 // one more than its index in timers, or zero
+	prompt bool  // those are the Edge's promptTimers
 	expire func()
 }
 
@@ -29,7 +30,7 @@ func (h timers) Less(i, j int) bool { return h[i].at < h[j].at }
 
 func (h timers) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].timer.place, h[j].timer.place = i+1, j+1
+	h[i].timer.place, h[j].timer.place = int32(i+1), int32(j+1)
 }
 
 // Push is only for heap.Interface. It would allocate, so after appends by itself.
@@ -43,34 +44,48 @@ func (h *timers) Pop() any {
 	return t
 }
 
-// after starts t, or starts it again.
-func (e *Edge) after(t *timer, d time.Duration, expire func()) {
+// next returns when the first is due.
+func (h timers) next() mono.Time {
+	if len(h) == 0 {
+		return mono.Never
+	}
+	return h[0].at
+}
+
+// timersPerFlush bounds the timers of a heap that one Flush runs, so that voice never waits long behind them.
+const timersPerFlush = 64
+
+func (h *timers) run(now mono.Time) {
+	for left := timersPerFlush; left > 0 && h.next() <= now; left-- {
+		heap.Pop(h).(*timer).expire()
+	}
+}
+
+// after starts t, or starts it again. It may run seconds late at an edge that is short of time.
+func (e *Edge) after(t *timer, d time.Duration, expire func()) { e.start(t, d, expire, false) }
+
+// promptly is after for a timer that keeps a promise. It runs also in a turn that yields, and waits behind no other kind.
+func (e *Edge) promptly(t *timer, d time.Duration, expire func()) { e.start(t, d, expire, true) }
+
+func (e *Edge) start(t *timer, d time.Duration, expire func(), prompt bool) {
 	e.stop(t)
-	e.timers = append(e.timers, deadline{e.now.Add(d), t})
-	t.place, t.expire = len(e.timers), expire
-	heap.Fix(&e.timers, t.place-1)
+	t.prompt, t.expire = prompt, expire
+	h := e.heapOf(t)
+	*h = append(*h, deadline{e.now.Add(d), t})
+	t.place = int32(len(*h))
+	heap.Fix(h, len(*h)-1)
 }
 
 func (e *Edge) stop(t *timer) {
 	if t.runs() {
-		heap.Remove(&e.timers, t.place-1)
+		heap.Remove(e.heapOf(t), int(t.place-1))
 	}
 	t.expire = nil
 }
 
-// nextTimer returns when the first timer is due.
-func (e *Edge) nextTimer() mono.Time {
-	if len(e.timers) == 0 {
-		return mono.Never
+func (e *Edge) heapOf(t *timer) *timers {
+	if t.prompt {
+		return &e.promptTimers
 	}
-	return e.timers[0].at
-}
-
-// timersPerFlush bounds the timers that one Flush runs, so that voice never waits long behind them.
-const timersPerFlush = 64
-
-func (e *Edge) runTimers() {
-	for left := timersPerFlush; left > 0 && e.nextTimer() <= e.now; left-- {
-		heap.Pop(&e.timers).(*timer).expire()
-	}
+	return &e.timers
 }

@@ -137,7 +137,7 @@ func (f *Front) Abort(id edge.Association) {
 
 // Flush ends a turn. It returns the turn's packets, and when the next turn is due at the latest.
 func (f *Front) Flush(now mono.Time) (packets Batch, dueAt mono.Time) {
-	f.sort()
+	f.sort(now)
 	dueAt = f.endpoint.Flush(now, packets.add)
 	for _, state := range f.endpoint.Ended() {
 		if a := f.known[edge.Association(state.Number())]; a != nil {

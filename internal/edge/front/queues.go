@@ -2,6 +2,7 @@ package front
 
 import (
 	"slices"
+	"time"
 
 	ngap "github.com/free5gc/ngap/message"
 
@@ -56,6 +57,15 @@ type queues struct {
 type event struct {
 	from    *association
 	message *assoc.Received
+	since   mono.Time
+}
+
+// Waited returns for how long the oldest ordinary message has.
+func (f *Front) Waited(now mono.Time) time.Duration {
+	if len(f.waiting[ordinary]) == 0 {
+		return 0
+	}
+	return now.Sub(f.waiting[ordinary][0].since)
 }
 
 // Queued returns how many messages wait in the queues, as of the last Deliver or Flush.
@@ -70,7 +80,7 @@ func (f *Front) noteUnread(a *association) {
 }
 
 // sort moves messages from the associations to the queues. Associations take turns at a queue that is full.
-func (f *Front) sort() {
+func (f *Front) sort(now mono.Time) {
 	for _, state := range f.endpoint.Touched() {
 		if state.Next() == nil {
 			continue
@@ -88,14 +98,14 @@ func (f *Front) sort() {
 			if len(f.waiting[c]) >= mostWaiting[c] {
 				return false
 			}
-			f.waiting[c] = append(f.waiting[c], event{a, a.Borrow()})
+			f.waiting[c] = append(f.waiting[c], event{a, a.Borrow(), now})
 		}
 		a.unread = false
 		return true
 	})
 	f.ended = slices.DeleteFunc(f.ended, func(a *association) bool {
 		if !a.unread {
-			f.waiting[ordinary] = append(f.waiting[ordinary], event{from: a})
+			f.waiting[ordinary] = append(f.waiting[ordinary], event{from: a, since: now})
 		}
 		return !a.unread
 	})
@@ -104,7 +114,7 @@ func (f *Front) sort() {
 // Deliver gives the Edge the urgent messages, as many ordinary ones as there is room for, and some first messages for its own queue.
 // It returns the room that is left.
 func (f *Front) Deliver(now mono.Time, room int) int {
-	f.sort()
+	f.sort(now)
 	f.deliver(now, urgent, mostWaiting[urgent])
 	room -= f.deliver(now, ordinary, room)
 	f.deliver(now, opening, openingsPerTurn)

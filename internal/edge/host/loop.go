@@ -47,6 +47,9 @@ type loop struct {
 	courier *udp.Courier
 	stalls  flight.Loop
 
+	fromCore, fromGNBs intake
+	n3Overflows        uint32
+
 	gate  *gate // nil unless it is in a pair
 	feed  pair.Feed
 	frame *posted   // of this turn
@@ -66,6 +69,7 @@ type loop struct {
 	waited     time.Duration // the longest that a datagram of this turn had
 	unfinished bool          // the last turn has left signalling
 	stopping   bool
+	lastTurn   bool // it leaves nothing in the intakes
 	pressure   pressure
 	fullness   fullness
 	figures    figures
@@ -74,17 +78,17 @@ type loop struct {
 // turn waits for input, until limit at most, acts on it, and sends what follows.
 func (l *loop) turn(limit mono.Time) {
 	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
-	if l.unfinished || l.n3.Backlog() {
+	if l.unfinished || l.n3Waits() {
 		notBefore = 0
 	}
-	if l.n3.Backlog() || l.n2Backlog || l.front.Queued() > 0 && l.takesN2() {
+	if l.n3Waits() || l.n2Backlog || l.front.Queued() > 0 && l.takesN2() {
 		until = notBefore
 	}
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
 		return
 	}
 	waitsFrom := mono.Now()
-	fromCore := l.stalls.Read(l.core, notBefore, until)
+	fromCore := l.stalls.Read(&l.fromCore, notBefore, until)
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
 		return
 	}
@@ -153,72 +157,93 @@ func (l *loop) send() {
 	}
 }
 
-// signal does a bounded piece of signalling, or only what cannot wait.
+// signal does only what keeps a promise, or else a piece of signalling too. That has further pieces while packets have had more than their share.
 func (l *loop) signal(now mono.Time, packetsLate bool) {
 	l.readN2(now)
 	if packetsLate || l.front.Queued()+l.edge.Waking() >= behindAt {
 		l.edge.Behind(now)
 	}
-	yields, room := l.pressure.yields(l.turnedAt, now), eventsPerTurn
-	if yields {
-		room = 0
+	crowded := now.Sub(l.turnedAt) >= yieldAfter
+	if crowded && !l.pressure.owesSignalling(now) {
+		l.signalPiece(now, 0)
+		return
 	}
-	l.edge.Proxy().Yield(yields)
+	for more := true; more; {
+		l.signalPiece(now, eventsPerTurn)
+		began := now
+		now = mono.Now()
+		l.pressure.signalled(began, now, l.unfinished, max(l.front.Waited(now), l.edge.Waited(now)))
+		more = crowded && l.unfinished && l.pressure.owesSignalling(now)
+	}
+}
+
+func (l *loop) signalPiece(now mono.Time, room int) {
+	l.edge.Proxy().Yield(room == 0)
 	if l.takesN2() {
 		if room = l.front.Deliver(now, room); l.waited >= wakingWaitsAfter {
-			room /= leastShare
+			room /= wakingShare
 		}
 		l.edge.TakeOpenings(now, room/openingCost)
 	}
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
 	l.unfinished = l.dueAt <= now+1 || l.takesN2() && (l.front.Queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0)
-	if !yields {
-		l.pressure.signalled(now, mono.Now(), l.unfinished)
-	}
 }
 
 // takesN2 reports whether the Edge is to have gNBs' messages. Those that come while it stops are left to its successor.
 func (l *loop) takesN2() bool { return !l.stopping }
 
-// readCore takes the priority queue of the node's own socket, then a batch of the ordinary one and what waits behind it.
+// readCore takes the priority queue of the node's own socket, then a part of the ordinary one and what waits behind it.
 // It returns the time after that, as does readN3.
-func (l *loop) readCore(batch []udp.Datagram) mono.Time {
-	priority := l.core.ReadPriority()
-	now := mono.Now()
-	l.edge.Proxy().ReceivePriority(now, priority)
-	if len(batch) == 0 {
+func (l *loop) readCore(part []udp.Datagram) mono.Time {
+	now := l.readPriority()
+	if len(part) == 0 {
 		l.edge.Proxy().ReadUpTo(now, nil)
 	}
-	for visit := beginVisit(now); len(batch) > 0; now = mono.Now() {
-		for i := range batch {
-			batch[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
-		}
-		patience := l.pressure.patience(now)
-		l.waited = max(l.waited, batch[0].Waited)
-		l.figures.shed += l.edge.FromCore(now, batch, patience)
-		l.edge.Proxy().ReadUpTo(now, batch)
-		if len(batch) >= fullBatch && visit.goesOn(mono.Now(), batch[len(batch)-1].Waited > patience) {
-			batch = l.core.Read(0, 0)
-		} else {
-			batch = nil
+	for in, until := &l.fromCore, now.Add(packetsFor); len(part) > 0; {
+		in.age(now, part)
+		l.waited = max(l.waited, part[0].Waited)
+		l.figures.shed += l.edge.FromCore(now, part, l.pressure.patience(now))
+		l.edge.Proxy().ReadUpTo(now, part)
+		now, part = mono.Now(), nil
+		if len(in.unread) > 0 && l.lastTurn || (len(in.unread) > 0 || in.wasFull) && now < until {
+			part = in.Read(0, 0)
+			now = mono.Now()
 		}
 	}
 	return now
 }
 
-func (l *loop) readN3(now mono.Time) mono.Time {
-	for visit, more := beginVisit(now), true; more; {
-		batch, patience := l.n3.Read(0, 0), l.pressure.patience(now)
-		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
-			l.figures.late++
-			l.waited = max(l.waited, batch[i].Waited)
-		}
-		l.figures.shed += l.edge.FromGNBs(now, batch, patience)
+func (l *loop) readPriority() (now mono.Time) {
+	for more := true; more; {
+		batch := l.core.ReadPriority()
 		now = mono.Now()
-		more = l.n3.Backlog() && len(batch) > 0 && visit.goesOn(now, batch[len(batch)-1].Waited > patience)
+		l.edge.Proxy().ReceivePriority(now, batch)
+		more = len(batch) >= fullBatch && now.Sub(l.turnedAt) < packetsFor
 	}
 	return now
 }
+
+func (l *loop) readN3(now mono.Time) mono.Time {
+	for in, until, more := &l.fromGNBs, now.Add(packetsFor), true; more; {
+		part := in.Read(0, 0)
+		now = max(now, l.n3.ReadAt())
+		in.age(now, part)
+		for i := 0; i < len(part) && part[i].Waited >= lateAfter; i++ {
+			l.figures.late++
+			l.waited = max(l.waited, part[i].Waited)
+		}
+		if count := l.n3.Overflows(); count != l.n3Overflows {
+			l.n3Overflows = count
+			l.edge.N3Overflowed()
+		}
+		l.figures.shed += l.edge.FromGNBs(now, part, l.pressure.patience(now))
+		now = mono.Now()
+		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now < until
+	}
+	return now
+}
+
+func (l *loop) n3Waits() bool { return len(l.fromGNBs.unread) > 0 || l.n3.Backlog() }
 
 // N3 implements edge.Output.
 func (l *loop) N3(to netip.AddrPort, datagram []byte) {

@@ -7,25 +7,26 @@ import (
 	"baton/internal/edge"
 )
 
-// Packets come first, and a loop that is short of time gives way in three steps:
+// What keeps a promise is done in every turn: see docs/design/edges.md. Packets come next, and a loop that is short of time gives way
+// in three steps:
 //
-//  1. While a turn's packets take yieldAfter, signalling that can wait gets only one part in leastShare of the time. With none,
-//     a full loop would never make the handovers that relieve it. That doubles once signalling has been behind for
-//     starvedAfter, since a UE that is left under a setting satellite loses more than some frames.
-//     One that is waking does not, so those get little of that part while packets have waited wakingWaitsAfter.
+//  1. While a turn's packets take yieldAfter, other signalling gets only a share of the time. That grows with the wait of its oldest
+//     message or timer, from leastPercent to mostPercent, since a UE that is left under a setting satellite loses more than some frames.
+//     One that is waking does not, so those get one part in wakingShare of that while packets have waited wakingWaitsAfter.
 //  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core,
 //     which are a quarter of their cost. Half that share is enough while signalling has been behind for laggingAfter.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
 const (
-	yieldAfter         = 3 * time.Millisecond
-	wakingWaitsAfter   = 20 * time.Millisecond
-	leastShare         = 8
-	starvedAfter       = 2 * time.Second
-	laggingAfter       = 200 * time.Millisecond
-	shareOver          = 100 * time.Millisecond
-	mostPacketsPercent = 70
-	pressedFor         = time.Second
-	staleAfter         = 80 * time.Millisecond
+	yieldAfter                = 3 * time.Millisecond
+	leastPercent, mostPercent = 12, 75
+	waitPerPercent            = 20 * time.Millisecond
+	wakingWaitsAfter          = 20 * time.Millisecond
+	wakingShare               = 8
+	laggingAfter              = 200 * time.Millisecond
+	shareOver                 = 100 * time.Millisecond
+	mostPacketsPercent        = 70
+	pressedFor                = time.Second
+	staleAfter                = 80 * time.Millisecond
 	// Any loop drops the packets that have waited uselessAfter, as they have behind a pause of its process. They would be billed,
 	// though their senders have given them up, and could pass a bar that came meanwhile.
 	uselessAfter = edge.UselessAfter
@@ -37,7 +38,8 @@ type pressure struct {
 	packets    time.Duration
 	lastTook   time.Duration // the packets of the last turn
 	until      mono.Time     // it is pressed until then
-	signalAt   mono.Time     // when signalling is next due its least share
+	signalAt   mono.Time     // when signalling is next due its share
+	pieceTook  time.Duration // its last piece
 	caughtUpAt mono.Time     // when it last had nothing left
 }
 
@@ -71,36 +73,16 @@ func (p *pressure) patience(now mono.Time) time.Duration {
 	return uselessAfter
 }
 
-// yields reports whether signalling is to wait, in a turn whose packets lasted from began to ended.
-func (p *pressure) yields(began, ended mono.Time) bool {
-	return ended.Sub(began) >= yieldAfter && ended < p.signalAt
-}
+// owesSignalling reports whether signalling has had less than its share.
+func (p *pressure) owesSignalling(now mono.Time) bool { return now >= p.signalAt }
 
-// signalled takes a piece of signalling. One that seems longer than packetsFor was paused.
-func (p *pressure) signalled(began, ended mono.Time, unfinished bool) {
+// signalled takes a piece of signalling, and how long the oldest that is left has waited. One piece that is far longer than the last was paused.
+func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited time.Duration) {
 	if !unfinished {
 		p.caughtUpAt = ended
 	}
-	parts := time.Duration(leastShare)
-	if ended.Sub(p.caughtUpAt) >= starvedAfter {
-		parts /= 2
-	}
+	took := min(ended.Sub(began), max(packetsFor, 2*p.pieceTook))
+	percent := min(max(waited/waitPerPercent, leastPercent), mostPercent)
 	dueAt := min(max(p.signalAt, began.Add(-2*packetsFor)), began) // it may have had to wait for the end of a turn
-	p.signalAt = dueAt.Add(parts * min(ended.Sub(began), packetsFor))
-}
-
-// visit is a turn's time at one socket. Its packetsFor begins after the last batch that was all stale, or else a loop that is
-// far behind could spend every visit on dropping, and carry nothing. That may take dropsFor.
-type visit struct{ began, until mono.Time }
-
-const dropsFor = 8 * packetsFor
-
-func beginVisit(now mono.Time) visit { return visit{now, now.Add(packetsFor)} }
-
-// goesOn follows a batch.
-func (v *visit) goesOn(now mono.Time, allStale bool) bool {
-	if allStale {
-		v.until = min(now, v.began.Add(dropsFor)).Add(packetsFor)
-	}
-	return now < v.until
+	p.signalAt, p.pieceTook = dueAt.Add(took*100/percent), took
 }

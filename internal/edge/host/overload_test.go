@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 )
 
 func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
@@ -30,7 +31,7 @@ func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 			}
 			pressed = p.note(now, ended, c.workWaits) || pressed
 			now = ended.Add(c.rest)
-			p.signalled(ended, now, c.lags)
+			p.signalled(ended, now, c.lags, 0)
 		}
 		if pressed != c.pressed {
 			t.Errorf("%s: pressed is %v", name, pressed)
@@ -38,41 +39,65 @@ func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 	}
 }
 
-// Each turn's packets are those that came during the last. Signalling always has more to do, in pieces that are too long.
-func TestSignallingNeitherStarvesPacketsNorIsStarved(t *testing.T) {
-	const piece = 3 * time.Millisecond
-	for _, percent := range []time.Duration{50, 70, 80, 120} { // of the loop that packets need
-		var p pressure
-		var backlog, worst, signalled time.Duration
-		now := mono.Time(0)
-		for now.Sub(0) < 10*time.Second {
-			began, packets := now, min(backlog, 2*packetsFor)
-			now = now.Add(packets)
-			if !p.yields(began, now) {
-				p.signalled(now, now.Add(piece), true)
-				now, signalled = now.Add(piece), signalled+piece
-			}
-			backlog += now.Sub(began)*percent/100 - packets
-			if now.Sub(0) < starvedAfter || percent < 75 {
-				worst = max(worst, backlog)
-			}
+// share plays a loop for 10 s. Each turn's packets are those that came during the last, and signalling always has more to do.
+func share(packetsPercent, piece, waited time.Duration) (signalled, worstBacklog time.Duration) {
+	var p pressure
+	var backlog time.Duration
+	for now := mono.Time(0); now.Sub(0) < 10*time.Second; {
+		began, packets := now, min(backlog, 2*packetsFor)
+		now = now.Add(packets)
+		for more := packets < yieldAfter || p.owesSignalling(now); more; more = packets >= yieldAfter && p.owesSignalling(now) {
+			p.signalled(now, now.Add(piece), true, waited)
+			now, signalled = now.Add(piece), signalled+piece
 		}
-		if signalled < 2*time.Second || percent < 100 && worst > 10*time.Millisecond {
+		backlog += now.Sub(began)*packetsPercent/100 - packets
+		worstBacklog = max(worstBacklog, backlog)
+	}
+	return signalled, worstBacklog
+}
+
+func TestSignallingNeitherStarvesPacketsNorIsStarved(t *testing.T) {
+	for _, percent := range []time.Duration{50, 70, 80, 120} { // of the loop that packets need
+		signalled, worst := share(percent, 3*time.Millisecond, 0)
+		if signalled < time.Second || percent < 100 && worst > 10*time.Millisecond {
 			t.Errorf("with packets at %d%%, %v of them wait, and signalling has %v in 10 s", percent, worst, signalled)
 		}
 	}
 }
 
-func TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn(t *testing.T) {
-	const batch = time.Millisecond
-	for stale, wanted := range map[int]int{0: 5, 20: 25, 1000: 45} {
-		now, batches := mono.Time(time.Hour), 0
-		for v, more := beginVisit(now), true; more; batches++ {
-			now = now.Add(batch)
-			more = v.goesOn(now, batches < stale)
+// Bug 2571. A starved loop's pieces are ten times as long.
+func TestSignallingsShareGrowsWithItsWait(t *testing.T) {
+	const ms = time.Millisecond
+	for _, piece := range []time.Duration{2 * ms, 20 * ms} {
+		for waited, wanted := range map[time.Duration]time.Duration{0: 1200 * ms, 500 * ms: 2500 * ms, time.Second: 5 * time.Second, time.Minute: 7500 * ms} {
+			if signalled, _ := share(400, piece, waited); signalled < wanted*85/100 || signalled > wanted*11/10 {
+				t.Errorf("pieces of %v that have waited %v have %v in 10 s, and not %v", piece, waited, signalled, wanted)
+			}
 		}
-		if batches != wanted {
-			t.Errorf("behind %d stale batches it reads %d", stale, batches)
+	}
+}
+
+type batches struct {
+	sizes  []int
+	readAt mono.Time
+}
+
+func (b *batches) ReadAt() mono.Time { return b.readAt }
+
+func (b *batches) Read(_, _ mono.Time) []udp.Datagram {
+	size := b.sizes[0]
+	b.sizes = b.sizes[1:]
+	return make([]udp.Datagram, size)
+}
+
+func TestALargeBatchIsTakenInPartsThatAge(t *testing.T) {
+	socket := &batches{sizes: []int{2*partDatagrams + 1, 3}}
+	in := intake{socket: socket}
+	for i, size := range []int{partDatagrams, partDatagrams, 1, 3} {
+		part, since := in.Read(0, 0), time.Duration(i)*time.Second
+		in.age(socket.readAt.Add(since), part)
+		if len(part) != size || part[0].Waited != since || in.wasFull != (i < 3) {
+			t.Errorf("part %d has %d datagrams that have waited %v, and wasFull is %v", i, len(part), part[0].Waited, in.wasFull)
 		}
 	}
 }

@@ -45,6 +45,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	proxy.NoteUnsentTurns(store)
 	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
+	l.fromCore.socket, l.fromGNBs.socket = p.core, l.n3
 	p.lab.Watch(l.edge.Proxy(), store, n3Sender{l})
 	tookOver := g != nil && g.tookOver
 	if !tookOver { // a mirror's own list is of some earlier time
@@ -65,6 +66,9 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 
 	for ctx.Err() == nil && !l.deposed() {
 		l.turn(mono.Never)
+	}
+	if l.lastTurn = true; len(l.fromCore.unread)+len(l.fromGNBs.unread) > 0 && !l.deposed() {
+		l.turn(0)
 	}
 	if g != nil {
 		g.yield()

@@ -22,7 +22,7 @@ const (
 	ackAfter = 50 * time.Millisecond
 	// After probeAfter with no acknowledgement the newest message is sent again. That costs little if its receiver is only behind.
 	probeAfter = 200 * time.Millisecond
-	// A receiver asks only once in askAgainEvery, since all the messages that were on their way show the same gap.
+	// A receiver asks only once in askAgainEvery, since all the messages that were on their way, or in its inbox, show the same gap.
 	askAgainEvery = 500 * time.Millisecond
 	// unansweredFor is how long a message is kept. No session outlasts that at an edge which is cut off.
 	unansweredFor = session.AddressLifetime
@@ -127,7 +127,7 @@ func (p *Proxy) repeatFrom(n *neighbour, from int) {
 }
 
 // takeNumbered takes what follows formatNumbered.
-func (p *Proxy) takeNumbered(from session.NodeID, msg []byte) {
+func (p *Proxy) takeNumbered(from session.NodeID, cameAt mono.Time, msg []byte) {
 	var h envelope
 	codec := wire.Reader(msg)
 	h.code(&codec)
@@ -154,7 +154,7 @@ func (p *Proxy) takeNumbered(from session.NodeID, msg []byte) {
 		if codec.More() {
 			p.fromEdge(from, codec.Buffer())
 		}
-	case n.askedAt == 0 || p.now.Sub(n.askedAt) >= askAgainEvery:
+	case n.askedAt == 0 || cameAt.Sub(n.askedAt) >= askAgainEvery:
 		p.askAgain(n)
 	}
 }
@@ -193,10 +193,17 @@ func (p *Proxy) waited(n *neighbour) time.Duration {
 	return p.now.Sub(p.records.Clock().Recall(n.unanswered[0].sentAt))
 }
 
-// takesRequests reports whether an edge may be asked for a handover. Requests would only pile up for one that is away.
-func (p *Proxy) takesRequests(edge session.NodeID) bool {
+// takesMessages reports whether an edge may be sent more. They would only pile up for one that is away.
+func (p *Proxy) takesMessages(edge session.NodeID) bool {
 	n := p.neighbour(edge)
 	return n.bytes < maxUnansweredBytes && (p.waited(n) < preparePatience || p.mesh.Reachable(edge))
+}
+
+// TakesRequests reports whether an edge may be asked for a handover. One that is far behind would spend its time on those that have been given up.
+func (p *Proxy) TakesRequests(edge session.NodeID) bool {
+	n := p.neighbour(edge)
+	isFarBehind := len(n.unanswered) >= shortQueue && p.waited(n) >= preparePatience/2
+	return p.takesMessages(edge) && !isFarBehind
 }
 
 // tendChannels sends the acknowledgements and the probes that are due, and returns when to call it again.

@@ -10,7 +10,7 @@ import (
 
 // Other edges can ask for more than this one has time for beside its calls. So it acts on a few of their messages in each turn,
 // and the rest wait in order, as if the link were longer. If they wait long it tells their senders, which hold back what can
-// wait: see congestion.go. The frames of express.go do not wait.
+// wait: see congestion.go. The frames of express.go do not wait, and nor does what was passed to SayAtOnce.
 //
 // What was passed to Say may be overtaken by the messages of handovers, and never overtakes them. Every edge is asked about every
 // stranger, and a handover that waited behind thousands of those questions would time out.
@@ -51,6 +51,10 @@ func (p *Proxy) post(from session.NodeID, message []byte) {
 		p.neighbour(from).busyUntil = p.now.Add(busyFor)
 		return
 	}
+	if len(message) > 0 && message[0] == formatAtOnce {
+		p.events.add(Event{Kind: Heard, Edge: from, Data: message[1:]})
+		return
+	}
 	in := &p.inbox
 	queue := &in.letters
 	if len(message) > 0 && message[0] == formatNeighbour {
@@ -88,7 +92,7 @@ func (p *Proxy) readInbox() {
 		}
 		first := p.takeLetter(&in.letters)
 		if len(first.message) > 0 && first.message[0] == formatNumbered {
-			p.takeNumbered(first.from, first.message[1:])
+			p.takeNumbered(first.from, first.cameAt, first.message[1:])
 		} else {
 			p.fromEdge(first.from, first.message)
 		}
@@ -124,4 +128,14 @@ func (p *Proxy) inboxDueAt() mono.Time {
 // isLate reports whether the oldest message has waited long.
 func (in *inbox) isLate(now mono.Time) bool {
 	return len(in.letters) > 0 && now.Sub(in.letters[0].cameAt) >= busyAfter
+}
+
+// Waited returns for how long the oldest message from another edge has.
+func (p *Proxy) Waited(now mono.Time) (longest time.Duration) {
+	for _, queue := range [...][]letter{p.inbox.letters, p.inbox.said} {
+		if len(queue) > 0 {
+			longest = max(longest, now.Sub(queue[0].cameAt))
+		}
+	}
+	return longest
 }

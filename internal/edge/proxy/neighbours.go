@@ -13,6 +13,7 @@ import (
 
 const (
 	formatNeighbour = 0x45
+	formatAtOnce    = 0x48
 	// planEvery is how often the core is asked for its coverage plan.
 	planEvery = time.Second
 	// maxSayBacklogBytes keeps what is said from piling up for an edge that is away, ahead of the handovers to it.
@@ -21,12 +22,21 @@ const (
 
 // Say sends another edge some bytes, which it is given as Heard. They overtake nothing. If too much waits they are dropped.
 func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
+	p.say(now, edge, formatNeighbour, data)
+}
+
+// SayAtOnce is Say for what a bar waits for. It passes all that waits in the other edge's inbox.
+func (p *Proxy) SayAtOnce(now mono.Time, edge session.NodeID, data []byte) {
+	p.say(now, edge, formatAtOnce, data)
+}
+
+func (p *Proxy) say(now mono.Time, edge session.NodeID, format byte, data []byte) {
 	limit := maxSayBacklogBytes
 	if p.mesh.Reachable(edge) {
 		limit = maxBacklogBytes // a storm has more than the other on its way
 	}
 	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= limit {
-		p.mesh.Send(now, edge, urgent, append([]byte{formatNeighbour}, data...))
+		p.mesh.Send(now, edge, urgent, append([]byte{format}, data...))
 	}
 }
 

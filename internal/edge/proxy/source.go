@@ -78,7 +78,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.cancel(u)
 	p.figures[handoversBegun]++
 	var state []byte
-	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.takesRequests(target)
+	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.TakesRequests(target)
 	if u.phase == resident && willHear && !p.beam.IsFleeing(now, id.index()) {
 		p.beam.ReserveSlice(id.index())
 		state = p.beam.Snapshot(now, id.index())

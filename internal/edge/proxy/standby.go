@@ -133,7 +133,7 @@ func (u *ue) copyAt() attempt {
 
 // withdraw has a standby edge drop a checkpoint, which has the UE's keys. One that is long away lets that expire.
 func (p *Proxy) withdraw(at attempt) {
-	if at.target != 0 && p.takesRequests(at.target) {
+	if at.target != 0 && p.takesMessages(at.target) {
 		p.send(at.target, &standby{prepare{move: at.move}})
 	}
 }

@@ -1,0 +1,147 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+func TestStarvedEdges(t *testing.T) { play(t, starvedStories, federation.Access{}, nil) }
+
+// starve leaves an edge time only for packets and for what keeps a promise, until feed is called.
+func (r *rig) starve(s *site) (feed func()) {
+	s.Proxy().Yield(true)
+	s.full = true
+	r.crowdInbox(s, 200) // more than its last turn had room for
+	return func() {
+		s.Proxy().Yield(false)
+		s.full = false
+		s.wake()
+	}
+}
+
+func (r *rig) crowdInbox(s *site, notes int) {
+	other := map[*site]*site{r.a: r.b, r.b: r.a}[s]
+	other.do(func() {
+		for range notes {
+			other.Proxy().Say(r.Now(), s.id, nil)
+		}
+	})
+}
+
+func (r *rig) awaitToldOfBar(p *phone, within time.Duration) {
+	r.Helper()
+	r.Await(within, "the UE has been told of its bar", func() bool { return !p.Registered() })
+}
+
+var starvedStories = []story{
+	{"a connected UE is told of its bar", func(r *rig) { // bug 2570
+		p := r.served(r.a1)
+		feed := r.starve(r.a)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.awaitToldOfBar(p, second)
+		feed()
+		r.wait(3 * second)
+	}},
+	{"so is one that is idle under another edge, which is starved too", func(r *rig) { // bug 2570
+		p := r.sleepers(1, 7)[0]
+		p.Camp(r.b1.GNB)
+		feedA, feedB := r.starve(r.a), r.starve(r.b)
+		r.wait(200 * ms)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.awaitToldOfBar(p, 2500*ms)
+		feedA()
+		feedB()
+		r.wait(3 * second)
+		r.change(p, admin.Change{Action: admin.Unbar})
+		r.switchOn(p, r.a1)
+		r.wait(3 * second)
+	}},
+	{"and one whose edge is taken over just after its bar", func(r *rig) { // bug 2570
+		p := r.served(r.a1)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.wait(100 * ms)
+		r.a.takeOver(50 * ms)
+		feed := r.starve(r.a)
+		r.awaitToldOfBar(p, second)
+		feed()
+		r.wait(3 * second)
+	}},
+	{"an answer that waits at its holder until that has drawn another challenge costs no session", func(r *rig) { // bugs 2261 and 2207
+		p := r.sleepers(1, 7)[0]
+		r.b1.hearsAt = r.Now().Add(2500 * ms)
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		r.wait(500 * ms)
+		feed := r.starve(r.a)
+		r.wait(1700 * ms)
+		r.crowdInbox(r.a, 1000) // between a repeated question and the answer
+		r.wait(second)
+		r.a.turnsEvery = 20 * ms
+		feed()
+		r.Await(3*second, "the UE is served", p.Serving)
+		r.a.turnsEvery = 0
+		r.requireUnbroken(p)
+		r.ping(p)
+		r.wait(3 * second)
+	}},
+	{"an answer on N3 that the edge's own socket has dropped is no evidence of loss", func(r *rig) { // bug 2260
+		p := r.served(r.a1)
+		r.download(p, 4*second)
+		r.a1.noEcho, r.a1.mute = true, true
+		r.trickle(p, 100*ms)
+		r.a.N3Overflowed()
+		r.a1.noEcho, r.a1.mute = false, false
+		r.download(p, second)
+		r.requireExactBills()
+	}},
+	{"nor is one that still waits there", func(r *rig) { // bug 2260
+		const behind = 900 * ms
+		p := r.served(r.a1)
+		r.download(p, 4*second)
+		r.a1.filter = func() (time.Duration, bool) { return behind, true }
+		r.download(p, 50*ms)
+		for r.a.behindBy = 0; r.a.behindBy < behind; r.a.behindBy += 50 * ms {
+			r.sendUp(p, false)
+			r.wait(50 * ms)
+		}
+		r.a.behindBy, r.a1.filter = 0, nil
+		r.require(r.a.count(edge.PathsLost) == 0, "the gNB has been taken for dead")
+		r.wait(2 * second)
+		r.requireExactBills()
+	}},
+	{"it is asked for no more handovers while many have waited 2 s", func(r *rig) { // bug 2571
+		crowd := r.provisioned(200, admin.Subscriber{})
+		for _, p := range crowd {
+			p.SwitchOn(r.a1.GNB)
+		}
+		r.wait(2 * second)
+		feed := r.starve(r.b)
+		r.wait(100 * ms)
+		for _, p := range crowd {
+			r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+		}
+		r.wait(1900 * ms)
+		r.require(r.a.Proxy().TakesRequests(r.b.id), "it is given up too soon")
+		r.wait(200 * ms)
+		r.require(!r.a.Proxy().TakesRequests(r.b.id) && r.b.Waited(r.Now()) >= 2*second, "it is still asked, or does not know how late it is")
+		feed()
+		r.wait(3 * second)
+		r.require(r.a.Proxy().TakesRequests(r.b.id), "it is not asked again")
+	}},
+	{"a UE goes to another gNB and back twice before its edge has read of that", func(r *rig) { // bug 2572
+		p := r.served(r.a1)
+		r.a.kill()
+		for _, to := range []*cell{r.a2, r.a1, r.a2} {
+			r.require(p.Cell().HandOverXn(p.UE, to.GNB), "the UE cannot be handed over")
+			r.wait(70 * ms)
+		}
+		r.a.resume()
+		r.wait(second)
+		r.reach(p, second)
+	}},
+}
