@@ -1009,3 +1009,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2570 | [A starved edge told UEs of their bars up to 43 s late](starved-edges.md#a-bar-was-late-2570) | Fixed | `TestStarvedEdges` |
 | 2571 | [Starved edges left UEs unserved behind voice that nobody heard](starved-edges.md#ues-went-unserved-2571) | Fixed, down to the time that the moves themselves need | `TestSignallingsShareGrowsWithItsWait`, `TestALargeBatchIsTakenInPartsThatAge`, `TestStarvedEdges` |
 | 2572 | A UE went by Xn to another gNB and back while its edge was being taken over. The gNB's error about the connection's former ID closed the present one, so the UE heard no page. | Fixed | `TestStarvedEdges` |
+| 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
+| 2461 | [A call that a stalled edge had dropped was called paused](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 2462 | [A call between two UEs that dropped on its way to a stopped target was in no history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 2501 | [An edge's lost link to its core was blamed on the radio](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 2502 | [A source listed drops of calls that had left it](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 2503 | [A UE's move that no log had was missing from its history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestEveryMoveIsInItsHistory` |
+| 2504 | [A thawed source outran its receiver's window, and the target's repeat was taken again](histories-say-what-was-witnessed.md#faults-about-a-handover) | **Open** | Seed 19 of `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 1804 | [Lost data had no line in a history](histories-say-what-was-witnessed.md#lost-data) | Fixed | `TestAHistoryHasTheDataThatWasLost` |

@@ -64,7 +64,37 @@ The wrong guess was that a surrender comes from the log. A replica also sends on
 
 A late word is an event of its own kind. As a move it would have been dated after the session's next, and the outage lines would have followed the wrong core. A reader leaves it out where the home has a move of that epoch.
 
+## Faults about a handover
+
+An outside check found a drop that was called a pause (2461), and one that was in no history (2462). Both were about a handover. So a test now strikes a source or a target in six ways as five calls move, and holds each history against the frames that were heard. Its first 100 runs had 47 wrong answers.
+
+| wrong answers | why | now |
+|--:|---|---|
+| 12 pauses | An edge numbers frames as it reads them. After a stall they show no gap, so the far end took the silence for a pause. | It is a pause only if the other phone answered its Closes meanwhile. |
+| 8 missing | Between the command and the commit no core serves the UE, and no gateway sees a call between two. | A target that has just been stopped reports the calls that then arrive. A source reports one that comes back to it. |
+| 22 `radio` | An edge's phone that missed its core reported what a native one does. | That is `edge_down` if the core ran. |
+| 4 false | A source that was cut off just after a UE had left listed its drop. A target with no last state dated a silence from the snapshot. | A reader leaves out the first if the home has the move. The target dates nothing before its commit. |
+| 1 `access` | The test's own: its UE sent nothing to a far end with no address. | |
+
+Not chosen: a stalled edge could skip a number, so that receivers see a gap. That would change what a gateway counts as lost, for a diagnostic's sake.
+
+The three handovers that the checks of level 5 missed were of native phones, before the fix of 1803, and cannot be traced now. The checks of level 6 missed none in about 5,500 events. But the test of 1803 had never played standard UEs, and those lacked 6 moves of 5,580 (2503): what a phone had yet to report stayed at the edge that it left. It now goes with the UE, and none of 5,532 is missing.
+
+The test also found 2504. The source took a backlog of 200 frames after it had sent its last state, which had one earlier frame to repeat. To the receiver that number was too old under a later epoch, which is its sign of a former owner's leap.
+
+## Lost data
+
+A phone knows the uplink that it has lost from the answers to its Closes, and the downlink from gaps in the numbers. It reports each direction once its losses have stopped for 10 s, or have gone on for a minute.
+
+| not chosen | why |
+|---|---|
+| The core compares what it sent with what was reported | It misses all that was lost before the core, and all of the uplink. |
+| Only losses within a silence of a second | A lossy link is as much a complaint as a cut. |
+
+The wrong guess was that a loss shows within two ticks. A gateway acknowledges a sum of bytes, so a small loss hides behind later packets until the flow pauses. The line therefore begins when the flow last had nothing open.
+
 ## Left
 
-- Data that is lost to a fade, a gateway or an anchor has no line. A phone watches those only in a call, and a home's not hearing an anchor does not show that anybody's packets were lost.
+- Downlink that is lost at the end of a flow has no line, nor has what a dead gateway was sent. Neither leaves a gap in any numbers.
+- A stop of a target that ends just before a conditional handover is executed is taken for a drop.
 - A native phone cannot tell its core's level. One that has left a node of 0.7.0 after a short stay repeats a report that such a node counts as malformed, every 16 s, until a newer one takes it.

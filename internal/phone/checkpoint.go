@@ -133,7 +133,6 @@ func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session
 	p.inherit()
 	p.tune(core)
 	p.skipPredecessor()
-	p.noteMade(session.SymptomUnexplained)
 	p.relayed.adopted = true
 	p.attempt += skippedAttempts
 	p.state = searching

@@ -68,6 +68,34 @@ func (p *phone) code(c *stateCoder) {
 	}
 	p.books.code(c)
 	p.codeCentre(c)
+	p.stay.code(c)
+	if wire.Optional(c.Codec, &p.troubles) {
+		p.troubles.queue.code(c)
+		p.troubles.losses.code(c)
+	}
+}
+
+func (l *losses) code(c *stateCoder) {
+	for _, t := range [...]*mono.Time{&l.up.from, &l.up.until, &l.down.from, &l.down.until} {
+		c.Time(t)
+	}
+	wire.Int(c.Codec, &l.missing)
+}
+
+func (s *stay) code(c *stateCoder) {
+	wire.Int(c.Codec, &s.epoch)
+	wire.Int(c.Codec, &s.core)
+	c.Time(&s.from)
+	c.Time(&s.until)
+}
+
+func (q *troubleQueue) code(c *stateCoder) {
+	wire.Int(c.Codec, &q.numbers)
+	wire.List(c.Codec, &q.unreported, func(t *trouble, _ *wire.Codec) {
+		t.Code(c.Codec)
+		wire.Int(c.Codec, &t.Epoch)
+		c.Time(&t.from)
+	})
 }
 
 func (c *stateCoder) count(p **count) {

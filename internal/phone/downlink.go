@@ -138,6 +138,9 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 		p.metStranger(from.Node)
 	}
 	if terms == turnedAway || terms == takenPaid && !p.wallet.affords(p, packet.Size) || p.wallet.final {
+		if packet.Class == frame.Data {
+			p.turnedDataAway()
+		}
 		return
 	}
 	p.keepSources()
@@ -152,6 +155,8 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 func (p *phone) takeFirst(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, ip session.Packet, terms welcome) {
 	if packet.Class == frame.Voice {
 		p.takingVoice(s, packet.Number)
+	} else {
+		p.takingData(s, packet.Number)
 	}
 	s.Take(p.now, origin.Epoch, packet)
 	if terms != takenExempt {

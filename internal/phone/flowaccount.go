@@ -48,6 +48,7 @@ type flowAccount struct {
 	markAt            mono.Time
 	ripe              frame.Close // the mark before that
 	closedAt          mono.Time   // of its latest Close
+	settledAt         mono.Time   // about since when it has sent what may yet be lost
 }
 
 func (o *flowAccount) open() uint64 { return o.sent - o.taken - o.lost }
@@ -146,6 +147,9 @@ func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int
 	if stalled || !w.affords(host, bytes) {
 		return false
 	}
+	if o.open() == 0 {
+		o.settledAt = now
+	}
 	o.sent += uint64(bytes)
 	w.open += uint64(bytes)
 	if w.hurried() {
@@ -212,6 +216,10 @@ func (w *wallet) noteTaken(host walletHost, o *flowAccount, taken uint64) {
 func (w *wallet) noteLost(host walletHost, o *flowAccount, lost uint64) {
 	rise := min(lost-min(lost, o.lost), o.open())
 	o.lost += rise
+	if rise > 0 {
+		host.lostUplink(o.flow, o.settledAt)
+		o.settledAt = max(o.settledAt, o.markAt.Add(-2*closeEvery))
+	}
 	if rise > 0 && w.present(o) {
 		w.refund(host, rise)
 	}

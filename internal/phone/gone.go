@@ -25,7 +25,9 @@ func (p *phone) replaced(far session.Address, m *frame.Use) {
 	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
 		return
 	}
-	p.wallet.receiverGone(p.now, far, m.Instead)
+	if p.wallet.receiverGone(p.now, far, m.Instead) {
+		p.lostWithReceiver(far, m.Instead)
+	}
 }
 
 // receiverGone notes that a flow's receiver will never answer, and reports whether that is news.

@@ -78,6 +78,7 @@ func (p *phone) snapshot(take func() []byte) []byte {
 // Freeze stops a relayed phone. Its core is told its counts first, in case its last state is lost.
 func (b *Beam) Freeze(now mono.Time, i Index) {
 	p := b.at(now, i)
+	p.noteFreezing()
 	if p.state == served && !p.relayed.frozen && p.usage.hasUnsaved() {
 		p.report()
 	}
@@ -118,6 +119,7 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 	}
 	p.relayed.frozen, p.relayed.branch = false, p.relayed.branch.Next(b.random.Uint32())
 	p.active().numberNothingAgain()
+	p.noteThaw(p.flows.talk.frozenAt)
 	p.outdate()
 	p.askForStatus(p.node)
 	p.takeKept()
@@ -295,6 +297,7 @@ func (p *phone) skipPredecessor() {
 		p.texts.BeginRun(p.random.Uint64())
 	}
 	p.skipUplink()
+	p.noteMade(session.SymptomUnexplained)
 }
 
 // skipUplink leaves a predecessor the numbers that it may have used, and the packets that it may have numbered.
@@ -337,6 +340,7 @@ func (p *phone) takeOver(final *phone) {
 	p.version, p.barred, p.noCredit = final.version, final.barred, final.noCredit
 	p.relayed.branch, p.relayed.blind = final.relayed.branch, final.relayed.blind
 	p.gateway, p.flows, p.books = final.gateway, final.flows, final.books
+	p.stay, p.troubles = final.stay, final.troubles
 }
 
 // Retire drops the session of a phone that another edge has taken, with no word to any core. The phone still hands in its counts.

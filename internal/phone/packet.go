@@ -202,7 +202,7 @@ func (p *phone) number(to *flow.Flow, paidBy session.Version, class frame.Class,
 			f.unacknowledged.sent(p.now, to.To, starting)
 			f.marks.sent(p.now, &s.packet)
 		}
-		p.watchReceiver(to.To)
+		p.watchReceiver(to)
 		if starting && p.state == served && p.askAt != 0 { // calls move first
 			p.plan()
 		}

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -14,11 +15,11 @@ import (
 // loggedWithin is several forwarding leases. No replica serves for that long unless its shard's log works.
 const loggedWithin = 10 * time.Second
 
-// stay is the phone's last epoch, while that may be in no log. It outlives the session.
+// stay is the phone's last epoch, while that may be in no log. It outlives the session, and goes with a UE to its next edge.
 type stay struct {
 	epoch       session.Epoch
 	core        session.CoreID
-	from, until mono.Time
+	from, until mono.Time // until is zero while it lasts
 }
 
 func (p *phone) noteStay(e *Event) {
@@ -28,17 +29,17 @@ func (p *phone) noteStay(e *Event) {
 	case e.Kind == Left && e.Stamp.Epoch == s.epoch && e.NextEpoch != 0:
 		*s = stay{}
 	case e.Kind == Left || e.Kind == Ended:
-		s.until = min(s.until, p.now)
+		s.until = cmp.Or(s.until, p.now)
 	case e.Kind == Arrived && e.Stamp.Epoch == s.epoch:
-		s.until = mono.Never
+		s.until = 0
 		return
 	case e.Kind == Arrived || e.Kind == Attached:
-		if length := min(s.until, p.now).Sub(s.from); length < loggedWithin {
+		if length := cmp.Or(s.until, p.now).Sub(s.from); length < loggedWithin {
 			p.noteTrouble(trouble{radio.Trouble{Epoch: s.epoch, Core: s.core, Cell: p.cell, Length: length}, s.from})
 		}
 		*s = stay{}
 	}
 	if e.Kind == Arrived {
-		*s = stay{e.Stamp.Epoch, e.Stamp.Node.Core(), p.now, mono.Never}
+		*s = stay{e.Stamp.Epoch, e.Stamp.Node.Core(), p.now, 0}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -46,6 +47,8 @@ type talk struct {
 
 	offeredFrom mono.Time // since when its user has given it voice without a pause
 	lost        bool      // it has reported the present silence as the loss of its receiver
+	unanswered  bool      // the receiver has answered nothing for a part of it, so that is no mere pause
+	frozenAt    mono.Time // when it was frozen in its call, until its user is heard again
 
 	// A phone that is made from a checkpoint has witnessed nothing before madeAt. madeBy stands for the cause of a silence that it finds.
 	madeAt mono.Time
@@ -54,8 +57,9 @@ type talk struct {
 
 // troubles is nil until a phone has had any. It outlives the session.
 type troubles struct {
-	open  silence // if it has a Symptom
-	queue troubleQueue
+	open   silence // if it has a Symptom
+	queue  troubleQueue
+	losses losses
 
 	refusal            session.Cause
 	refusedAt, mutedAt mono.Time
@@ -89,15 +93,39 @@ func (p *phone) noteMade(by session.Symptom) {
 	}
 }
 
+// noteFreezing precedes a freeze for a handover.
+func (p *phone) noteFreezing() {
+	switch {
+	case p.frozen() || p.flows == nil:
+	case p.voiceFlows(p.now):
+		p.flows.talk.frozenAt = p.now
+	default:
+		p.flows.talk.frozenAt = 0
+	}
+}
+
+// noteThaw follows the end of a freeze that began at some time, or at zero with no call. The target may have died with all that it knew.
+func (p *phone) noteThaw(frozenAt mono.Time) {
+	if length := p.now.Sub(frozenAt); frozenAt != 0 && length > dropsAfter {
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomHandover, Lasting: true, Length: length, Core: p.node.Core(), Cell: p.cell}, frozenAt})
+	}
+}
+
+// CallFrozenAt returns when a phone was frozen in its call, or zero if its user has been heard since.
+func (b *Beam) CallFrozenAt(i Index) mono.Time { return b.phone(i).active().talk.frozenAt }
+
+// NoteThaw tells a phone that has been adopted in place of a frozen one what CallFrozenAt said of that.
+func (b *Beam) NoteThaw(now mono.Time, i Index, frozenAt mono.Time) { b.at(now, i).noteThaw(frozenAt) }
+
 // offeredVoice precedes the sending of each voice packet.
 func (p *phone) offeredVoice() {
 	f := p.active()
 	last := f.talk.offeredAt
-	f.talk.offeredAt = p.now
+	f.talk.offeredAt, f.talk.frozenAt = p.now, 0
 	paused := last == 0 || p.now.Sub(last) > dropsAfter
 	unheard := p.now.Sub(f.voiceTakenAt)
 	if paused {
-		f.talk.offeredFrom, f.talk.lost = p.now, false
+		f.talk.offeredFrom, f.talk.lost, f.talk.unanswered = p.now, false, false
 		p.endSilence()
 	}
 	if paused && last != 0 && f.talk.takenFrom <= last && unheard <= dropsAfter || p.pausedBothWays(last) {
@@ -110,10 +138,16 @@ func (p *phone) offeredVoice() {
 
 // watchReceiver follows each voice frame that is sent. It reports a call whose far end has fallen silent while the phone talks on,
 // once its gateway has stopped acknowledging too, or once another phone has been silent for longer than one takes to hang up.
-func (p *phone) watchReceiver(to frame.Incarnation) {
-	f := p.flows
+func (p *phone) watchReceiver(uplink *flow.Flow) {
+	f, to := p.flows, uplink.To
 	unheard := p.now.Sub(f.voiceTakenAt)
-	if unheard < lastingAfter || f.talk.lost || f.talk.offeredFrom > f.voiceTakenAt || p.inSilence() {
+	if unheard < lastingAfter || f.talk.offeredFrom > f.voiceTakenAt || p.inSilence() {
+		return
+	}
+	if o := p.wallet.findFlowAccount(uplink.Far, to, p.wallet.profile.Rating()); to.Phone() && o != nil && o.unanswered >= stalledAfter {
+		f.talk.unanswered = true
+	}
+	if f.talk.lost {
 		return
 	}
 	report := radio.Trouble{Symptom: session.SymptomDownlinkLost, Lasting: true, Length: unheard, Core: f.talk.takenAt, Cell: p.cell}
@@ -121,6 +155,7 @@ func (p *phone) watchReceiver(to frame.Incarnation) {
 		f.talk.lost = unheard > session.LostAfter
 	} else {
 		f.talk.lost = p.now.Sub(f.unacknowledged.since) >= lastingAfter
+		f.talk.unanswered = f.talk.lost
 		report.Target = to.Gateway().Core()
 	}
 	if f.talk.lost {
@@ -234,12 +269,13 @@ func (p *phone) takingVoice(from *source, number frame.Number) {
 func (p *phone) heardAgain(from *source, number frame.Number) {
 	f := p.flows
 	high, _ := from.Window(frame.Voice).Latest()
-	missing := from.Began(frame.Voice) && number > high+1 && p.now.Sub(f.voiceTakenAt) < callOverAfter
+	// A stalled edge numbers its UEs' frames when it runs again, so those show no gap.
+	missing := from.Began(frame.Voice) && (number > high+1 || f.talk.unanswered) && p.now.Sub(f.voiceTakenAt) < callOverAfter
 	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && p.now.Sub(p.troubles.open.seenAt) <= dropsAfter
-	if f.talk.lost && from.Began(frame.Voice) && number == high+1 { // the far end had only paused
+	if f.talk.lost && !f.talk.unanswered && from.Began(frame.Voice) && number == high+1 { // the far end had only paused
 		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(f.voiceTakenAt), Core: f.talk.takenAt, Cell: p.cell}, f.voiceTakenAt})
 	}
-	f.talk.lost = false
+	f.talk.lost, f.talk.unanswered = false, false
 	if !missing && !explained {
 		p.endSilence()
 		return
@@ -288,6 +324,12 @@ func (p *phone) noteEvent(e *Event) {
 	}
 }
 
+// NoteStop has a phone report that its call has been silent since some time, because its edge did not run.
+func (b *Beam) NoteStop(now mono.Time, i Index, since mono.Time) {
+	p := b.at(now, i)
+	p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomEdgeRestarted, Length: now.Sub(since), Core: p.node.Core(), Cell: p.cell}, since})
+}
+
 // NoteRefusal has a phone report a refusal that its edge has made.
 func (b *Beam) NoteRefusal(now mono.Time, i Index, cause session.Cause) {
 	b.at(now, i).noteRefusal(cause)
@@ -327,6 +369,7 @@ func (p *phone) stepTroubles() {
 	} else {
 		p.endSilence()
 	}
+	p.stepLosses(&t.losses)
 	t.queue.step(p)
 }
 
@@ -374,7 +417,7 @@ func (q *troubleQueue) step(host troubleHost) {
 		for i := range q.unreported {
 			m := &q.unreported[i]
 			m.Ago = now.Sub(m.from)
-			if m.Epoch != 0 {
+			if m.Epoch != 0 || m.Symptom.OfData() { // a node of 0.7.0 would take a Trouble for a refusal
 				host.signalLegs(false, &radio.Stay{Trouble: m.Trouble})
 			} else {
 				host.signalLegs(false, &m.Trouble)

@@ -31,7 +31,7 @@ const (
 	leaderFoundWithin = 3 * time.Second
 )
 
-var witnessable = []event.Kind{event.Silence, event.Refused, event.Stayed, event.EdgeOutage}
+var witnessable = []event.Kind{event.Silence, event.Refused, event.Stayed, event.EdgeOutage, event.DataLost}
 
 type sightings struct {
 	waiting map[session.ShardID][]sighted // by home

@@ -42,13 +42,23 @@ func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
 	}
 	report := peer.Witnessed{Session: id, UnixMs: unixMs - int64(event.Milliseconds(m.Ago)), Stay: radio.Stay{Trouble: *m}}
 	report.Ago = 0
-	if m.Symptom == session.SymptomCoreSilent && m.Core == s.cfg.Self.Core() {
-		report.Symptom = session.SymptomUnexplained
-		if s.now.Sub(s.runningSince()) >= m.Ago {
-			report.Symptom = session.SymptomFaded
-		}
-	}
+	report.Symptom = s.explain(m)
 	s.Signal(&serving.Witness{Witnessed: report, Carrier: uint8(s.cfg.Self.Replica())})
+}
+
+// explain returns the symptom of a report, with what this replica knows of a core's silence.
+func (s *Shard) explain(m *radio.Trouble) session.Symptom {
+	isOwn := m.Core == s.cfg.Self.Core()
+	ran := isOwn && s.now.Sub(s.runningSince()) >= m.Ago
+	switch native, proxied := m.Symptom == session.SymptomCoreSilent, m.Symptom == session.SymptomEdgeUnanswered; {
+	case native && ran:
+		return session.SymptomFaded
+	case proxied && ran:
+		return session.SymptomEdgeDown
+	case native && isOwn, proxied:
+		return session.SymptomUnexplained
+	}
+	return m.Symptom
 }
 
 // mayLog allows a session a few more reports in a minute than its home records, so that its history names the gap.
@@ -73,6 +83,8 @@ func eventOf(m *radio.Trouble) event.Event {
 		return event.Event{Kind: event.Refused, Core: m.Core, Cell: m.Cell, Cause: m.Cause}
 	case m.Symptom == session.SymptomUnserved:
 		e.Kind = event.EdgeOutage
+	case m.Symptom.OfData():
+		e.Kind, e.Symptom = event.DataLost, m.Symptom
 	default:
 		e.Other, e.Symptom = m.Target, m.Symptom
 	}

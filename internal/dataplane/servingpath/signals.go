@@ -106,6 +106,9 @@ func (p *Path) troubled(b *bearer, m *radio.Trouble) {
 	if !m.Symptom.OfPhone() {
 		m.Symptom = session.SymptomNone
 	}
+	if t := p.links.Topology; m.Symptom == session.SymptomCoreSilent && t.HasEdgeAt(b.Radio) && t.AtLevel(level.V6) {
+		m.Symptom = session.SymptomEdgeUnanswered
+	}
 	p.control.Troubled(b.ID, m)
 	if !p.links.Topology.AtLevel(level.V6) && p.within(homeNearFor, p.renewedAt[b.Lessor()]) { // or the report waits only in this process, so the phone keeps it too
 		p.signal(b, &radio.Noted{Number: m.Number})

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/edge/records"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -11,7 +13,38 @@ import (
 // uptime is since when the edge has run with no stall that could drop a call. Its core puts any stop in its UEs' histories.
 type uptime struct {
 	from, beatAt mono.Time
+	stoppedAt    mono.Time // the last beat before from, if that is known
+	keepUntil    mono.Time // of its beats: a successor needs them while calls are due here
 	beats        int
+}
+
+// lastStop returns when the edge last stopped for long enough to drop a call, and when it ran again.
+func (p *Proxy) lastStop() (from, until mono.Time) {
+	switch u := &p.uptime; {
+	case u.beatAt == 0:
+		var kept records.Time
+		c := wire.Reader(p.records.Get(records.Uptime, 0))
+		wire.Int(&c, &kept)
+		return p.records.Clock().Recall(kept), p.now
+	case p.now.Sub(u.beatAt) > session.DropsAfter:
+		return u.beatAt, p.now
+	default:
+		return u.stoppedAt, u.from
+	}
+}
+
+// awaitCall follows the word to a source that a call may come.
+func (p *Proxy) awaitCall(a *arrival) {
+	a.readyAt, p.uptime.keepUntil = p.now, p.now.Add(stagedPatience)
+}
+
+// noteLateArrival reports a call that came while the edge was stopped. No core served it then, so none is its witness.
+func (p *Proxy) noteLateArrival(u *ue) {
+	from, until := p.lastStop()
+	readyAt := u.arrival.readyAt
+	if from = max(from, readyAt); readyAt != 0 && until.Sub(from) > session.DropsAfter && p.now.Sub(until) <= resendTakes+lastStatePatience {
+		p.beam.NoteStop(p.now, u.id.index(), from)
+	}
 }
 
 // sayAlive tells each shard of the core, and returns when to call it again. What waited in a queue would make a stop seem longer, so it leaves that out.
@@ -20,10 +53,14 @@ func (p *Proxy) sayAlive() mono.Time {
 	if due := u.beatAt.Add(peer.EdgeAliveEvery); u.beatAt != 0 && p.now < due {
 		return due
 	}
-	if u.beatAt == 0 || p.now.Sub(u.beatAt) > session.DropsAfter {
-		u.from = p.now
-	}
+	u.stoppedAt, u.from = p.lastStop()
 	u.beatAt = p.now
+	if p.now < u.keepUntil {
+		c, kept := wire.Writer(p.record[:0]), p.records.Clock().Keep(p.now)
+		wire.Int(&c, &kept)
+		p.record = c.Buffer()
+		p.records.Put(records.Uptime, 0, p.record)
+	}
 	u.beats++
 	for i := range p.topology.Core(p.core).Shards {
 		shard := p.core.Shard(i)

@@ -112,6 +112,7 @@ func (p *Proxy) dropCopy(u *ue, cause session.Cause) {
 func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 	p.now = now
 	d, own := p.latestCopy(id)
+	var frozenAt mono.Time
 	switch {
 	case d != nil:
 		p.dropDormant(p.dormants.bySession[id])
@@ -121,6 +122,7 @@ func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 		return own.id
 	default:
 		last := own.lent[len(own.lent)-1]
+		frozenAt = p.beam.CallFrozenAt(own.id.index())
 		d = &dormant{&standby{prepare{last.move, own.imsi, p.beam.Checkpoint(nil, own.id.index()), nil}}, last.target, now}
 	}
 	switch held := p.withSession(id); {
@@ -130,7 +132,11 @@ func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 	default:
 		p.makeWay(held, d.from, phone.SessionOf(d.State).Epoch)
 	}
-	return p.adopt(d)
+	adopted := p.adopt(d)
+	if adopted != 0 && frozenAt != 0 {
+		p.beam.NoteThaw(now, adopted.index(), frozenAt)
+	}
+	return adopted
 }
 
 func (p *Proxy) adopt(d *dormant) UE {

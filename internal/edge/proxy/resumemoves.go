@@ -22,6 +22,7 @@ type moveRecord struct {
 	departure
 	arrival     *arrival
 	arrivalEnds records.Time
+	readyAt     records.Time
 	grant       phone.StagedGrant // if the arrival has been offered one, until the commit
 	refuge      session.CoreID
 	refugeUntil records.Time
@@ -52,6 +53,7 @@ func (r *moveRecord) code(c *wire.Codec) {
 		return
 	}
 	wire.Int(c, &a.patience)
+	wire.Int(c, &r.readyAt)
 	if a.offered {
 		r.grant.Code(c)
 	}
@@ -63,7 +65,7 @@ func (p *Proxy) describeMove(u *ue) moveRecord {
 	clock := p.records.Clock()
 	r := moveRecord{departure: u.departure, arrival: u.arrival, refuge: u.refuge.core, refugeUntil: clock.Keep(u.refuge.until)}
 	if a := u.arrival; a != nil {
-		r.arrivalEnds = clock.Keep(a.endsAt)
+		r.arrivalEnds, r.readyAt = clock.Keep(a.endsAt), clock.Keep(a.readyAt)
 		if a.offered && a.endsAt == 0 {
 			r.grant = p.beam.StagedGrant(u.id.index())
 		}
@@ -105,7 +107,7 @@ func (p *Proxy) resumeMove(u *ue, r *moveRecord) {
 		p.setRefuge(u)
 	}
 	if r.arrival != nil {
-		r.arrival.endsAt = clock.Recall(r.arrivalEnds)
+		r.arrival.endsAt, r.arrival.readyAt = clock.Recall(r.arrivalEnds), clock.Recall(r.readyAt)
 		p.resumeArrival(u, r.arrival)
 	}
 	u.departure = r.departure

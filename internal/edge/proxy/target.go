@@ -27,6 +27,7 @@ type arrival struct {
 	watch     coreWatch
 	commanded bool      // the UE has been told to come
 	answered  bool      // the source has stopped for good
+	readyAt   mono.Time // when the source of a call was told to go ahead
 	endsAt    mono.Time // after the commit, when it is forgotten
 }
 
@@ -112,6 +113,9 @@ func (p *Proxy) answerIfReady(u *ue) {
 	p.keepOwn(u)
 	if a := u.arrival; a.offered && a.accepted {
 		a.watch.at = p.now
+		if a.patience == lastStatePatience {
+			p.awaitCall(a)
+		}
 		p.watchCore(u)
 		p.send(a.source, &prepared{told{a.move, a.data}})
 		a.data = nil
@@ -217,6 +221,7 @@ func (p *Proxy) commit(u *ue) {
 	a := u.arrival
 	u.phase, u.deadline = resident, 0
 	whole := p.beam.Commit(p.now, u.id.index(), a.last)
+	p.noteLateArrival(u)
 	p.awaitVerdict(u)
 	p.figures[handoversIn]++
 	if !whole {

@@ -53,6 +53,7 @@ const (
 	EdgeChannel Kind = 48 + iota // how far the messages to and from another edge have got, by that edge
 	EdgeMessage                  // one that it has yet to acknowledge, in the order of sending
 	Verdicts                     // the one that a UE is owed and the one that it owes, by its serial number
+	Uptime                       // there is one, with when the edge last ran while calls were due
 )
 
 // Those of NAS procedures and N3 paths are from 64.

@@ -49,6 +49,7 @@ const (
 	Stayed     // Core served the session under Epoch, by a word that came after it had gone on. A Moved of that Epoch says more.
 	EdgeOutage // Core did not hear the session's edge for LengthMs
 	Lapsed     // as Expired, and recorded again under the same time whenever a late bill lowers Bytes
+	DataLost   // within LengthMs, in the direction that Symptom says
 )
 
 // LongestShedMs bounds a Shed event, so that a reader finds it within the margin of any span that it touches.
@@ -110,6 +111,11 @@ func (u *Usage) Add(r *session.Usage) {
 // EndUnixMs is when a silence or an outage was last seen.
 func (e *Event) EndUnixMs() int64 { return e.UnixMs + int64(e.LengthMs) }
 
+// MayBeOfDeparted reports whether the event is a source's word that it misses a UE. That is void if the UE was just then handed over.
+func (e *Event) MayBeOfDeparted() bool {
+	return e.Kind == EdgeOutage || e.Lasting && (e.Symptom == session.SymptomEdgeDown || e.Symptom == session.SymptomHandover && e.Other == 0)
+}
+
 // Bars reports whether the event bars its subscriber.
 func (e *Event) Bars() bool { return e.Action == admin.Bar || e.Action == admin.Delete }
 
@@ -142,7 +148,7 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		e.codePlace(c)
 		wire.Int(c, &e.Epoch)
 		wire.Int(c, &e.Serial)
-	case Silence, Outage, EdgeOutage:
+	case Silence, Outage, EdgeOutage, DataLost:
 		e.codePlace(c)
 		wire.Int(c, &e.Other)
 		wire.Int(c, &e.Symptom)

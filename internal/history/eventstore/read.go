@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -57,7 +58,7 @@ func (s *Store) Read(q *event.Query) (page event.Page, err error) {
 	case q.IMSI.Key() != 0:
 		r.readSubscriber()
 	default:
-		r.readSilences()
+		r.readSilences(s)
 	}
 	r.readOutages()
 	return r.page, errors.Join(r.err, r.disk.Close())
@@ -102,7 +103,8 @@ func (r *reader) readCreations() {
 	}
 }
 
-func (r *reader) readSilences() {
+// readSilences adds what may explain them: their subscribers' bars and the like, and the moves that may undo one.
+func (r *reader) readSilences(s *Store) {
 	page := &r.page
 	for hour := range r.hours {
 		r.gather(hour, silencesBucket, 0, func(e *event.Event) bool {
@@ -115,12 +117,24 @@ func (r *reader) readSilences() {
 		})
 	}
 	keepFirstSubscribers(page, r.Limit)
-	silent := map[session.IMSI]bool{}
+	silent, missed, buckets := map[session.IMSI]bool{}, map[session.IMSI]bool{}, map[slot]bool{}
 	for i := range page.Events {
-		silent[page.Events[i].IMSI] = true
+		e := &page.Events[i]
+		if silent[e.IMSI] = true; e.MayBeOfDeparted() {
+			missed[e.IMSI] = true
+			for _, ms := range []int64{e.UnixMs - time.Second.Milliseconds(), e.UnixMs + time.Second.Milliseconds()} {
+				buckets[slot{uint32(ms / hourMs), bucketOf(e.IMSI)}] = true
+			}
+		}
 	}
 	for hour := range r.hours {
 		r.gather(hour, stopsBucket, 0, func(e *event.Event) bool { return silent[e.IMSI] })
+	}
+	for at := range buckets {
+		if r.err == nil {
+			r.unwritten[at.bucket] = s.unwritten(at.bucket)
+			r.gather(int64(at.hour), at.bucket, 0, func(e *event.Event) bool { return e.Kind == event.Moved && missed[e.IMSI] })
+		}
 	}
 }
 

@@ -254,3 +254,17 @@ func TestEveryReaderGetsWordOfShedEvents(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2502.
+func TestTheSilencesComeWithTheMovesThatMayUndoThem(t *testing.T) {
+	s := open(t, roomy{vfs.NewMem()}, "h", 1<<30)
+	defer s.Close()
+	missed := event.Event{Kind: event.Silence, IMSI: imsiOf(1), UnixMs: monday, Symptom: session.SymptomEdgeDown, Lasting: true}
+	for _, e := range []event.Event{missed, move(1, monday+50), move(2, monday+50)} {
+		s.Record(e)
+	}
+	got := read(t, s, event.Query{Span: event.Span{From: monday, Until: monday + 100}, Limit: 10}).Events
+	if !slices.Equal(got, []event.Event{missed, move(1, monday+50)}) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -75,7 +75,7 @@ type evidence struct{ own, outages []event.Event }
 
 func (v evidence) drops() (drops []Drop) {
 	for _, e := range v.own {
-		if e.Kind != event.Silence {
+		if e.Kind != event.Silence || v.hadLeft(&e) {
 			continue
 		}
 		e.Symptom = symptomOf(&e)
@@ -112,6 +112,13 @@ func symptomOf(silence *event.Event) session.Symptom {
 func (d *Drop) isOnlyACause() bool {
 	ofCheckpoint := d.Symptom == session.SymptomEdgeRestarted || d.Symptom == session.SymptomUnexplained
 	return ofCheckpoint && d.LengthMs < event.Milliseconds(session.DropsAfter)
+}
+
+// hadLeft reports whether a source has missed a UE that was just then handed over. It may not have heard so.
+func (v evidence) hadLeft(loss *event.Event) bool {
+	return loss.MayBeOfDeparted() && v.hasNear(loss, slackMs, slackMs, func(e *event.Event) bool {
+		return e.Kind == event.Moved && e.Other == loss.Core && e.Core != loss.Core && e.Core != 0
+	})
 }
 
 // followsDetach reports whether all that was seen is a far end that talked on to a phone which had left.

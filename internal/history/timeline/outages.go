@@ -65,8 +65,9 @@ func outageLines(t *federation.Topology, events []event.Event, within event.Span
 
 // edgeOutageLines describes the times within a span for which a subscriber's core did not hear its edge.
 func edgeOutageLines(t *federation.Topology, events []event.Event, within event.Span) (lines []model.Event) {
+	own := evidence{own: slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool { return e.Kind != event.Moved })}
 	for _, o := range Joined(events, event.EdgeOutage) {
-		if from := max(o.UnixMs, within.From); from < min(o.EndUnixMs(), within.Until) {
+		if from := max(o.UnixMs, within.From); from < min(o.EndUnixMs(), within.Until) && !own.hadLeft(&o) {
 			l := outageLine(t, &o, from, o.EndUnixMs(), o.Lasting)
 			l.Cause, l.Text = string(EdgeDown), "Its edge was down or cut off from "+cmp.Or(l.Core, "its core")+l.Text
 			lines = append(lines, l)

@@ -166,6 +166,12 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 		if e.Bytes != 0 {
 			l.Text = "Slowed, since its phone denies having got " + humanize.Bytes(e.Bytes) + " of downlink"
 		}
+	case event.DataLost:
+		l.Kind, l.Cause, l.LengthMs, l.Text = "loss", "downlink", e.LengthMs, "Data for the phone was lost on the way"
+		if e.Symptom == session.SymptomDataUnsent {
+			l.Cause, l.Text = "uplink", "Data from the phone was lost on the way"
+		}
+		l.Text += fmt.Sprint(", within ", (time.Duration(e.LengthMs)*time.Millisecond + time.Second - 1).Truncate(time.Second))
 	case event.Emergency:
 		l.Kind, l.Text = "emergency", "Used the emergency service"
 	case event.CreditOut:

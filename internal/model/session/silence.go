@@ -37,17 +37,26 @@ const (
 
 	// These came with level 6. Phones see the first two, and serving cores all but the first.
 
-	SymptomEdgeRestarted // the phone has been restored in its edge's next process. It does not know when the silence began.
-	SymptomUnexplained   // the phone did not hear its core, or has been rescued by another edge, and nobody saw why
-	SymptomFaded         // the phone did not hear its core, which ran throughout
-	SymptomEdgeDown      // the core did not hear the phone's edge
-	SymptomUnserved      // likewise, in a call or not
+	SymptomEdgeRestarted  // the phone's edge has restarted or stalled. The silence may have begun earlier than it says.
+	SymptomUnexplained    // the phone did not hear its core, or has been rescued by another edge, and nobody saw why
+	SymptomFaded          // the phone did not hear its core, which ran throughout
+	SymptomEdgeDown       // the core did not hear the phone's edge
+	SymptomUnserved       // likewise, in a call or not
+	SymptomEdgeUnanswered // a SymptomCoreSilent of an edge's phone, which has no radio to its core. No log has it.
+
+	// A phone sees these of its data, which need be no call.
+
+	SymptomDataUnsent     // its receiver lacks some
+	SymptomDataUnreceived // some has not come
 )
 
 // OfPhone reports whether phones report that symptom.
 func (s Symptom) OfPhone() bool {
-	return s > SymptomNone && s < SymptomUplinkLost || s == SymptomEdgeRestarted || s == SymptomUnexplained
+	return s > SymptomNone && s < SymptomUplinkLost || s == SymptomEdgeRestarted || s == SymptomUnexplained || s.OfData()
 }
+
+// OfData reports whether that symptom is of lost data, and not of a silence.
+func (s Symptom) OfData() bool { return s == SymptomDataUnsent || s == SymptomDataUnreceived }
 
 // OfLostEdge reports whether a core reports that symptom by itself.
 func (s Symptom) OfLostEdge() bool { return s == SymptomEdgeDown || s == SymptomUnserved }

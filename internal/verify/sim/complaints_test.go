@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	historic "baton/internal/history/event"
 	"baton/internal/history/timeline"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
@@ -243,4 +246,56 @@ func TestACoreThatStallsDoesNotBlameTheRadio(t *testing.T) {
 		drops := s.dropsOf(a)
 		s.require(len(drops) == 1 && drops[0].Cause == timeline.Unknown, "it has %+v", drops)
 	})
+}
+
+// Bug 1804.
+func TestAHistoryHasTheDataThatWasLost(t *testing.T) {
+	restart := func(s scene, nodes []*node) {
+		for _, n := range nodes {
+			n.kill(diskPowerCut)
+			s.after(3*second, n.start)
+		}
+	}
+	for name, fault := range map[string]func(s scene, a *subscriber){
+		"nothing":    func(scene, *subscriber) {},
+		"a handover": func(s scene, a *subscriber) { s.move(a, 2*second, planeB) },
+		"a fade":     func(s scene, a *subscriber) { s.after(3*second, s.fade(a)) },
+		"a lossy feeder": func(s scene, _ *subscriber) {
+			s.after(3*second, s.afflict(s.linksBeyond(s.nodesOfCore(planeA), planeA), trouble{lossPct: 30}))
+		},
+		"a gateway": func(s scene, _ *subscriber) {
+			s.gateways[0].kill()
+			s.after(3*second, s.gateways[0].start)
+		},
+		"an anchor": func(s scene, a *subscriber) { restart(s, s.nodesOfCore(s.topology.AnchorOf(a.handset.address).Core())) },
+	} {
+		for _, standard := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", standard), func(t *testing.T) {
+				t.Parallel()
+				l := withHistory()
+				l.edges = withEdges().edges[:3]
+				playSeed(t, 1, l, func(s scene) {
+					a := map[bool]func(session.CoreID) *subscriber{false: s.attached, true: s.registered}[standard](planeA)
+					browsing := s.converse(a, nil, dataFlow)
+					s.run(3 * second)
+					began := s.now
+					fault(s, a)
+					s.run(10 * second)
+					browsing.over = true
+					s.run(15 * second)
+					lines := timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0)
+					for direction, from := range map[string]*subscriber{"uplink": a, "downlink": nil} {
+						first := slices.IndexFunc(s.packets, func(p packet) bool { return p.from == from && p.copies == 0 && p.sentAt > began-second })
+						found := slices.DeleteFunc(slices.Clone(lines), func(l model.Event) bool { return l.Kind != "loss" || l.Cause != direction })
+						if first < 0 || name == "a gateway" && from == nil { // what a dead gateway is sent has never been in the network
+							s.require(len(found) == 0, "it has %+v", found)
+							continue
+						}
+						lostAt := s.packets[first].sentAt
+						s.require(len(found) == 1 && periodOf(found[0]).overlaps(period{lostAt, lostAt + 200*ms}), "the %s lost a packet at %v, and it has %+v", direction, lostAt, found)
+					}
+				})
+			})
+		}
+	}
 }

@@ -48,7 +48,7 @@ type Gap struct {
 // Event is one line of a history.
 type Event struct {
 	At       time.Time `json:"at"`
-	Kind     string    `json:"kind" enum:"attach,move,park,end,drop,pause,refusal,change,usage,credit,emergency,outage"`
+	Kind     string    `json:"kind" enum:"attach,move,park,end,drop,pause,refusal,change,usage,credit,emergency,outage,loss"`
 	Core     string    `json:"core,omitempty"`
 	Cell     *uint32   `json:"cell,omitempty"`
 	Cause    string    `json:"cause,omitempty" doc:"A word for programs"`

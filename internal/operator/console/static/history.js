@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { byId, html } from "./dom.js";
 
-const levels = { drop: "bad", outage: "bad", refusal: "warn", emergency: "warn", credit: "warn", usage: "muted", pause: "muted" };
+const levels = { drop: "bad", outage: "bad", loss: "warn", refusal: "warn", emergency: "warn", credit: "warn", usage: "muted", pause: "muted" };
 const needsRole = "Histories say where phones have been, so they take a token with the role places or admin.";
 
 let mayLocate = false;
