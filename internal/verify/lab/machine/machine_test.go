@@ -26,6 +26,14 @@ func TestEachKindOfSickMachineIsNamed(t *testing.T) {
 	}
 }
 
+func TestTimeThatIsStolenFromAllAlikeMakesNoMachineSick(t *testing.T) {
+	trials := slices.Repeat([]Trial{{Record{Mean: Load{Stolen: 0.13}}, 900}}, 3)
+	trials[2].Mean.Stolen = 0.24
+	if got := Diagnose(trials); !slices.Equal(got, []string{"", "", "24% of its time was stolen"}) {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestAStallGetsTheHighestLoadOfTheSecondBeforeIt(t *testing.T) {
 	l := loads{
 		{at: ms(0)}, {at: ms(500), busy: 4, sent: 9000}, {at: ms(1000), busy: 5, idle: 3, sent: 9500},

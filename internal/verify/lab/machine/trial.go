@@ -21,7 +21,8 @@ const (
 	datagramBytes      = 200
 
 	// A stall of sickStall drops calls whatever Baton does.
-	sickStall  = 300 * time.Millisecond
+	sickStall = 300 * time.Millisecond
+	// A hypervisor may take its own work from a full machine's time, so only what is stolen beyond the median counts.
 	sickStolen = 0.1
 	// Sound machines of one kind differ by up to a factor of two.
 	sickSlowerBy = 3
@@ -96,11 +97,11 @@ func exchange(ctx context.Context, cfg Config) error {
 
 // Diagnose says what is wrong with each of the machines that were tried together, or nothing.
 func Diagnose(trials []Trial) (faults []string) {
-	var speeds, rates []float64
+	var speeds, rates, stolen []float64
 	for _, t := range trials {
-		speeds, rates = append(speeds, t.HashMBPerS), append(rates, t.Mean.Received)
+		speeds, rates, stolen = append(speeds, t.HashMBPerS), append(rates, t.Mean.Received), append(stolen, t.Mean.Stolen)
 	}
-	usualSpeed, usualRate := median(speeds), median(rates)
+	usualSpeed, usualRate, usualStolen := median(speeds), median(rates), median(stolen)
 	faults = make([]string, len(trials))
 	for i, t := range trials {
 		stall := slices.IndexFunc(t.Stalls, func(s Stall) bool { return s.Until.Sub(s.From) > sickStall })
@@ -108,7 +109,7 @@ func Diagnose(trials []Trial) (faults []string) {
 		case stall >= 0:
 			s := t.Stalls[stall]
 			faults[i] = fmt.Sprintf("its %s stalled for %d ms", s.Of, s.Until.Sub(s.From).Milliseconds())
-		case t.Mean.Stolen > sickStolen:
+		case t.Mean.Stolen > usualStolen+sickStolen:
 			faults[i] = fmt.Sprintf("%.0f%% of its time was stolen", 100*t.Mean.Stolen)
 		case t.HashMBPerS*sickSlowerBy < usualSpeed:
 			faults[i] = fmt.Sprintf("a processor hashed %.0f MB a second, and the median one %.0f", t.HashMBPerS, usualSpeed)
