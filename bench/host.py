@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Plays one host's part in a lab run on many machines. Start it on each, with the same arguments but for --index.
 
-    bench/host.py --names a,b,c,d,e --index 0 --pods 2 --large 3 --work /tmp/run --results results scenarios/standard-pilot.yaml [lab flags]
+    bench/host.py --names a,b,c,d,e --index 0 --pods 2 --large 3 --least 4 --work /tmp/run --results results scenarios/standard-pilot.yaml [lab flags]
 
-The first --pods hosts play the phones, and the others run nodes. A host that fails its trial is left out, and the rest begin again,
-so --large hosts at the head of the list must be able to take a pod. One limit ends every process. The first host prints a digest last, and keeps it.
-It exits as the lab does, or with 3 if a limit ended the run.
+The first --pods hosts play the phones, and the others run nodes. A host that fails its trial is left out, and the rest begin again
+if they are enough. So --large hosts at the head of the list must be able to take a pod. One limit ends every process.
+The first host prints a digest last, and keeps it. It exits as the lab does, or with 3 if a limit ended the run.
 """
 
 import argparse
@@ -94,6 +94,7 @@ def main() -> int:
     p.add_argument("--index", type=int, required=True, help="this host's place among those, from 0")
     p.add_argument("--pods", type=int, required=True, help="how many hosts play phones")
     p.add_argument("--large", type=int, default=0, help="how many could (default: --pods)")
+    p.add_argument("--least", type=int, required=True, help="the fewest hosts among which the run is worth playing")
     p.add_argument("--work", required=True, help="the lab's directory, which is removed afterwards")
     p.add_argument("--results", type=Path, required=True, help="where the logs and an archive of the findings go")
     p.add_argument("--keep-kb", type=int, default=100_000, help="the most that the archive may take")
@@ -112,7 +113,7 @@ def main() -> int:
         said = log.read_text()
         sick = SICK.findall(said.partition("failed their trial")[2])
         names = [name for name in names if name not in sick]
-        if not sick or a.own in sick or len(large.intersection(names)) < a.pods or len(names) <= a.pods:
+        if not sick or a.own in sick or len(large.intersection(names)) < a.pods or len(names) < a.least:
             break
 
     work = Path(a.work)

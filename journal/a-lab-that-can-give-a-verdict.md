@@ -76,3 +76,15 @@ The peak is played only if the pilot drops no call, or only void ones. Its answe
 
 Hosts are left out only by their trial, before the federation starts. The first trial takes 20 s, and any further one 3 s: among 255 hosts, each long one would be likely to refuse another.
 Every run is listed here, and nothing is subtracted.
+
+## The runs
+
+| run | commit | seed | verdict | calls dropped | gap p50; p99.9, ms | what happened |
+|---|---|---|---|---|---|---|
+| Pilot 1 | 8473d806 | 65 | Fail | 4,893 of 5,000 | 6,603; 19,956 | The lab's fault: all 15 nodes ran on one machine. 5,652 UEs were stranded, one waited 5.2 s in a handover, and the bills were exact. |
+
+**Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
+So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
+The trial now counts only what is stolen beyond the median, and the script does not go on with too few hosts. That changes which machines play, and no verdict's rule.
+
+The pods did fit: each was half busy, and sent 27,000 to 32,000 packets a second. But the trial measured only 23,000 to 36,000, where that one host of nodes later took 100,000. So a pod will usually count as full, and its stalls will void nothing.
