@@ -71,6 +71,7 @@ func (r *rig) newSite(id session.NodeID) *site {
 		}
 		return next
 	})
+	r.sites = append(r.sites, s)
 	s.start()
 	return s
 }

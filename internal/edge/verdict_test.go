@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
@@ -133,5 +134,43 @@ func TestAVerdictOutlivesARestartOfEitherEdge(t *testing.T) {
 		p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
 		r.a1.mute = true // its answers are lost with the process
 		restart(r, r.a1, r.handOverInADownload(p))
+	})
+}
+
+// Bug 2381. The first source is cut off until the UE has left its target too, or the target has restarted.
+func TestAnOverdueVerdictCountsWhateverHasHappenedMeanwhile(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig, p *phone){
+		"the UE goes on to a third edge": func(r *rig, p *phone) {
+			r.handOver(p, r.cells[r.Topology.EdgeOf(r.Topology.Edges()[2]).GNBs[0].Address])
+		},
+		"the target restarts": func(r *rig, _ *phone) { r.b.takeOver(10 * ms) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+			third := federationtest.AddEdge(&file, federationtest.Ground.Core(), 4)
+			r := newRigOf(t, file, nil)
+			r.listedCell(r.newSite(third), 0)
+			r.wait(second)
+			p := r.handedOverBeforeAnAnswer(admin.Subscriber{})
+			r.cutOff(r.a.id)
+			r.trickle(p, 3*second)
+			meanwhile(r, p)
+			r.trickle(p, 3*second)
+			r.Drop = nil
+			r.wait(15 * second)
+			r.requireExactBills()
+		})
+	}
+}
+
+// Bug 2382.
+func TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords(t *testing.T) {
+	bothTerms(t, func(r *rig, terms admin.Subscriber) {
+		p := r.handedOverBeforeAnAnswer(terms)
+		r.killWithItsMachine(func() { r.wait(5 * second) })
+		r.wait(15 * second)
+		r.require(r.b.Proxy().Saved(), "the target has counts to save")
+		p.down.bytes -= 10 * 88
+		r.requireExactBills()
 	})
 }

@@ -121,11 +121,13 @@ func (p *phone) noteUnproven(n *count, proofs []rise) {
 // HasUnproven reports whether a relayed phone has counted bytes that its gNB has yet to answer for.
 func (b *Beam) HasUnproven(i Index) bool { return b.phone(i).hasUnproven() }
 
-// AwaitsProof is HasUnproven for a phone whose counts are about to be final. It first writes off the bytes that are in doubt.
+// AwaitsProof is HasUnproven for a phone whose counts are about to be final. It first writes off the bytes that are in doubt, or
+// whose verdict is overdue.
 func (b *Beam) AwaitsProof(now mono.Time, i Index) bool {
 	p := b.at(now, i)
 	if p.relayed != nil {
-		p.writeOff(rise.inDoubt)
+		u := &p.relayed.unproven
+		p.writeOff(func(r rise) bool { return r.inDoubt() || u.overdue && r.path == u.source })
 	}
 	return p.hasUnproven()
 }

@@ -10,7 +10,7 @@ import (
 
 // A handover does not wait for the source's gNB to answer for the last packets. The last state has those bytes in its counts, and
 // lists them as unproven. The target keeps them out of its reports, as it does its own, until the source sends its verdict on them.
-// spec/verdicts.pml is the model.
+// Nothing else decides them while the edge runs: if the UE goes on first, the next last state lists them again. spec/verdicts.pml is the model.
 
 // Verdict says of each unproven rise in a last state how many of its bytes were lost. Those that it leaves out were lost whole.
 type Verdict []uint64
@@ -24,9 +24,10 @@ type verdicts struct {
 	lost Verdict // on those, so far
 	// source stands for the source's gNB, or is nil. Each rise that came in the last state has a round of its own on it, from 1.
 	source *Path
-	// held has the proven readings with which the counts of those rises came. They stand until the verdict, or the home would book
-	// the source's last bytes to the target's core.
-	held map[*count]uint64
+	// held has the proven readings with which the counts of those rises came. They stand until the verdict is overdue, or the home would
+	// book the source's last bytes to the target's core.
+	held    map[*count]uint64
+	overdue bool
 }
 
 func (v *verdicts) noteLost(lost func(rise) bool) {
@@ -104,7 +105,7 @@ func (b *Beam) VerdictSoFar(i Index) (v Verdict) {
 func (p *phone) borrowUnproven(listed []session.Count) {
 	u := &p.relayed.unproven
 	if len(listed) > 0 {
-		u.source, u.held = &Path{Asked: uint64(len(listed))}, map[*count]uint64{}
+		u.source, u.held, u.overdue = &Path{Asked: uint64(len(listed))}, map[*count]uint64{}, false
 	}
 	for i, bytes := range listed {
 		if n := p.countWith(bytes); n != nil {
@@ -135,20 +136,18 @@ func (p *phone) borrowAgain(borrowed []rise, earlier *count) {
 	}
 }
 
-// AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict or DoubtVerdict.
+// AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict or VerdictOverdue.
 func (b *Beam) AwaitsVerdict(i Index) bool { return b.phone(i).awaitsVerdict() }
 
 func (p *phone) awaitsVerdict() bool {
-	return p.relayed != nil && p.relayed.unproven.source != nil && !p.relayed.unproven.source.InDoubt
+	return p.relayed != nil && p.relayed.unproven.source != nil && !p.relayed.unproven.overdue
 }
 
-// DoubtVerdict follows a verdict that is overdue. The listed bytes are then like those of a gNB that is down: they are billed if they
-// are proven after all, unless the UE has gone on elsewhere or this process has ended by then. The phone's other bytes wait no longer.
-func (b *Beam) DoubtVerdict(now mono.Time, i Index) {
+// VerdictOverdue has a phone report all but the listed bytes.
+func (b *Beam) VerdictOverdue(now mono.Time, i Index) {
 	p := b.at(now, i)
 	u := &p.relayed.unproven
-	u.source.InDoubt, u.held = true, nil
-	p.outdate()
+	u.overdue, u.held = true, nil
 	if p.state == served {
 		p.usage.reportSoon(p)
 	}
@@ -175,11 +174,8 @@ func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
 		u.lost[i] = max(u.lost[i], lostOf(r))
 	}
 	p.writeOffParts(lostOf)
-	source.Settled, u.source, u.held = source.Asked, nil, nil
+	source.Settled, u.source, u.held, u.overdue = source.Asked, nil, nil, false
 	p.noteBooks()
-	if source.InDoubt { // its checkpoint lacks those bytes, and books do not have every count that is saved
-		p.outdate()
-	}
 	if p.state == served {
 		p.usage.reportSoon(p)
 	}
@@ -198,7 +194,7 @@ type lentMark struct {
 
 func (p *phone) appendVerdicts(w words) words {
 	u := &p.relayed.unproven
-	for i := 0; p.awaitsVerdict() && i < len(u.rises); i++ {
+	for i := 0; u.source != nil && i < len(u.rises); i++ {
 		if r := u.rises[i]; r.path == u.source {
 			name := r.named()
 			w = w.withCount(borrowedEntry, &name).with(r.round)

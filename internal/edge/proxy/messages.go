@@ -19,6 +19,7 @@ import (
 //	         <---------------------  hasLastState
 //	frozen, uplink, downlink ----->
 //	verdict  --------------------->  if the last state listed unproven bytes
+//	         <---------------------  verdictMissed, while that is overdue
 //	cancel   --------------------->  ignored after the commit
 //	         <---------------------  the uplink that it has kept, and rejected
 //	         <---------------------  committed
@@ -31,7 +32,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{}, &passedCopy{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -202,6 +203,9 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		return
 	case *verdict:
 		p.verdictGiven(from, u, m)
+		return
+	case *verdictMissed:
+		p.verdictAsked(from, m.move)
 		return
 	case *cancel:
 		p.cancelComeback(u, from, m.move)

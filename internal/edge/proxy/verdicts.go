@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
 	"baton/internal/model/session"
@@ -12,8 +13,8 @@ import (
 
 // A last state may list bytes that the source's gNB has yet to answer for. The source then owes the target a verdict: see phone/verdict.go.
 
-// A living source knows within 700 ms. After verdictPatience its target reports all other bytes without waiting, and after
-// unansweredFor it writes the listed ones off. No timer bills them.
+// A living source knows within 700 ms. After verdictPatience its target reports all other bytes without waiting, and asks ever less often
+// whether the source has lost its records. It writes the listed bytes off if so, or after unansweredFor. No timer bills them.
 const verdictPatience = 2 * time.Second
 
 // verdict follows a last state that listed unproven bytes.
@@ -27,12 +28,16 @@ func (m *verdict) Code(c *wire.Codec) {
 	m.Lost.Code(c)
 }
 
+// verdictMissed asks for one that is overdue.
+type verdictMissed struct{ move }
+
 // verdicts is a UE's part in them.
 type verdicts struct {
 	owedFor attempt       // at the source, or zero
 	early   phone.Verdict // at the target, if it has come before the commit
 	dueFrom attempt       // at the target: the source and the move, while it is in Proxy.awaitingVerdicts
 	since   records.Time  // when it began to wait
+	askAt   mono.Time     // when it next sends verdictMissed
 	unkept  bool          // its record lacks owedFor. Most are final within their turn, and never have one.
 }
 
@@ -104,6 +109,15 @@ func (p *Proxy) giveVerdict(u *ue, lost phone.Verdict) {
 	u.verdicts.owedFor = attempt{}
 }
 
+// verdictAsked answers only if no verdict is owed. Any that has been given is ahead of this one in the channel, so that takes its place
+// only if this edge has lost its records.
+func (p *Proxy) verdictAsked(from session.NodeID, m move) {
+	owes := func(u *ue) bool { return u.verdicts.owedFor == attempt{from, m} }
+	if !p.Restoring() && !slices.ContainsFunc(p.owingVerdicts, owes) {
+		p.send(from, &verdict{move: m})
+	}
+}
+
 // verdictGiven finds a UE that has committed by its move, since its session may have ended, or left and come back. u may be nil.
 func (p *Proxy) verdictGiven(from session.NodeID, u *ue, m *verdict) {
 	if waiting := p.awaitingVerdicts[attempt{from, m.move}]; waiting != nil {
@@ -116,7 +130,7 @@ func (p *Proxy) verdictGiven(from session.NodeID, u *ue, m *verdict) {
 
 func (p *Proxy) takeVerdict(u *ue, lost phone.Verdict) {
 	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
-	u.verdicts.early, u.verdicts.dueFrom, u.verdicts.since = nil, attempt{}, 0
+	u.verdicts.early, u.verdicts.dueFrom, u.verdicts.since, u.verdicts.askAt = nil, attempt{}, 0, 0
 	p.keepVerdicts(u)
 	p.beam.TakeVerdict(p.now, u.id.index(), lost)
 }
@@ -134,12 +148,16 @@ func (p *Proxy) awaitVerdict(u *ue) {
 }
 
 func (p *Proxy) tendVerdict(u *ue) {
-	switch waited := p.now.Sub(p.records.Clock().Recall(u.verdicts.since)); {
-	case u.verdicts.since == 0 || waited < verdictPatience:
+	v := &u.verdicts
+	switch waited := p.now.Sub(p.records.Clock().Recall(v.since)); {
+	case v.since == 0 || waited < verdictPatience || p.now < v.askAt:
 	case waited >= unansweredFor:
 		p.takeVerdict(u, nil)
-	case p.beam.AwaitsVerdict(u.id.index()):
-		p.beam.DoubtVerdict(p.now, u.id.index())
-		p.wake(u, unansweredFor-waited)
+	default:
+		if p.beam.AwaitsVerdict(u.id.index()) {
+			p.beam.VerdictOverdue(p.now, u.id.index())
+		}
+		p.send(v.dueFrom.target, &verdictMissed{v.dueFrom.move})
+		v.askAt = p.wake(u, min(max(waited/4, verdictPatience), unansweredFor-waited))
 	}
 }
