@@ -28,6 +28,8 @@ type keeper struct {
 	connection connectionRecord
 	self       selfRecord // as it was last put
 	coded      []byte
+
+	formerTunnels uint64 // the id of the last such record
 }
 
 // outgoing is an N2 message that waits for Flush.

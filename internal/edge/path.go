@@ -281,7 +281,7 @@ func (e *Edge) endRounds(g *gnb) {
 	p := &g.path
 	e.awaitNoAnswer(p)
 	p.Answers, p.Settled, p.mute = false, max(p.Settled, p.usedIn), backoff{e.now.Add(askMuteEvery), askMuteEvery}
-	p.forgetSettledTunnels()
+	e.forgetSettledTunnels(p)
 	e.answerers.forget(g)
 	e.names.unlistAnswerer(g)
 	e.trustPath(g)
@@ -313,7 +313,7 @@ func (e *Edge) settlePath(g *gnb) {
 		taken++
 	}
 	p.early = slices.Delete(p.early, 0, taken)
-	p.forgetSettledTunnels()
+	e.forgetSettledTunnels(p)
 	e.answerers.noteSettled(g)
 }
 
@@ -325,7 +325,7 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 	}
 	p.Settled = max(p.Settled, round)
-	p.forgetSettledTunnels()
+	e.forgetSettledTunnels(p)
 	e.answerers.noteSettled(g)
 }
 

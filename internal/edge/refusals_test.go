@@ -35,3 +35,49 @@ func TestPacketsThatAGNBRefusesAreNotBilled(t *testing.T) {
 		})
 	}
 }
+
+// refusedInATakeover returns a UE whose gNB refuses its last ten packets, 100 ms from now. The edge has just been killed.
+func (r *rig) refusedInATakeover(meanwhile func(p *phone)) *phone {
+	for range 40 { // a successor restores these first
+		r.served(r.a1)
+	}
+	p := r.served(r.a1)
+	r.download(p, second)
+	r.wait(second)
+	r.a1.wakesAt = r.Now().Add(250 * ms)
+	r.trickle(p, 100*ms)
+	r.wait(30 * ms)
+	meanwhile(p)
+	r.wait(20 * ms)
+	r.a.kill()
+	return p
+}
+
+// Bug 2208.
+func TestPacketsWhoseRefusalReachesASuccessorAreNotBilled(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig, p *phone){
+		"the connection is closed":  func(r *rig, p *phone) { r.a1.Release(p.UE) },
+		"it has yet to be restored": func(r *rig, p *phone) { r.a1.LoseTunnel(p.UE) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			p := r.refusedInATakeover(func(p *phone) { meanwhile(r, p) })
+			r.wait(100 * ms)
+			r.a.resume()
+			r.wait(2 * second)
+			r.require(len(p.refusedAt) == 10, "the gNB has refused %d packets", len(p.refusedAt))
+			r.requireExactBills()
+		})
+	}
+}
+
+// A limit. The successor hears just what it would have if the gNB had taken those packets.
+func TestOnlyUnprovenPacketsAreBilledIfNoEdgeHearsTheirRefusal(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.refusedInATakeover(func(p *phone) { r.a1.Release(p.UE) })
+	r.wait(200 * ms)
+	r.a.resume()
+	r.wait(2 * second)
+	p.down.bytes += 10 * 88
+	r.requireExactBills()
+}

@@ -46,7 +46,7 @@ func (e *Edge) setDownlink(c *connection, n session.Network, to n2.Tunnel, flows
 		delete(e.byDownlink, t.downlink)
 	}
 	if t.downlink.Exists() {
-		t.path.retireTunnel(t.downlink, c.phone)
+		e.retireTunnel(t.path, t.downlink, c.phone)
 	}
 	t.downlink, t.path, t.flows = to, &c.gnb.path, flows
 	if !to.Exists() {

@@ -29,7 +29,9 @@ type inheritance struct {
 	unowned  []n2.AMFID     // connections that serve no UE of the proxy's
 	owned    []n2.AMFID     // and the others
 	openings []uint64
-	byRANID  map[ranKey]n2.AMFID // nil until it is needed
+	// These two are nil until either is needed.
+	byRANID    map[ranKey]n2.AMFID
+	byDownlink map[n2.Tunnel]n2.AMFID
 	// readdressed says that the gNBs send uplink to an address which the edge no longer has.
 	readdressed bool
 }
@@ -55,6 +57,7 @@ func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 	e.restoreGNBs()
 	e.restorePlan()
 	e.restoreSearch()
+	e.restoreFormerTunnels()
 	for _, serial := range in.first {
 		e.proxy.Restore(now, serial)
 	}
@@ -282,18 +285,34 @@ func (e *Edge) disinherit(g n2.GNBID) {
 
 // restoreByRANID precedes a lookup by the gNB's ID alone, which only a reset or an error may give.
 func (e *Edge) restoreByRANID(g *gnb, ran n2.RANID) {
-	in := &e.inherited
-	if in.remains && in.byRANID == nil {
-		in.byRANID = map[ranKey]n2.AMFID{}
-		for _, each := range e.gnbs {
-			e.forEachInherited(n2.GNBID(each.ID), func(id n2.AMFID, head *connectionHead) {
-				if head.hasRANID {
-					in.byRANID[ranKey{head.gnb, head.ran}] = id
-				}
-			})
-		}
+	e.indexByGNBsNames()
+	e.connection(e.inherited.byRANID[ranKey{n2.GNBID(g.ID), ran}])
+}
+
+// restoreByDownlink precedes a lookup by the gNB's end of a tunnel, which only an Error Indication may give.
+func (e *Edge) restoreByDownlink(t n2.Tunnel) {
+	if t.TEID>>16 != strayTEIDs {
+		e.indexByGNBsNames()
+		e.connection(e.inherited.byDownlink[t])
 	}
-	e.connection(in.byRANID[ranKey{n2.GNBID(g.ID), ran}])
+}
+
+func (e *Edge) indexByGNBsNames() {
+	in := &e.inherited
+	if !in.remains || in.byRANID != nil {
+		return
+	}
+	in.byRANID, in.byDownlink = map[ranKey]n2.AMFID{}, map[n2.Tunnel]n2.AMFID{}
+	for _, g := range e.gnbs {
+		e.forEachInherited(n2.GNBID(g.ID), func(id n2.AMFID, head *connectionHead) {
+			if head.hasRANID {
+				in.byRANID[ranKey{head.gnb, head.ran}] = id
+			}
+			for n := range head.tunnels.active().All() {
+				in.byDownlink[head.tunnels[n].downlink] = id
+			}
+		})
+	}
 }
 
 type ranKey struct {

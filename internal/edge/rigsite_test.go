@@ -71,7 +71,6 @@ func (r *rig) newSite(id session.NodeID) *site {
 		}
 		return next
 	})
-	r.sites = append(r.sites, s)
 	s.start()
 	return s
 }

@@ -57,6 +57,9 @@ const (
 )
 
 // Those of NAS procedures and N3 paths are from 64.
+const (
+	FormerTunnel Kind = 64 + iota // a closed one, whose last packets its gNB may yet refuse, in the order of closing
+)
 
 // LabNote is what an edge in the lab has lately told its crowds, in the order of telling.
 const LabNote Kind = 96
