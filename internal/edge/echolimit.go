@@ -13,10 +13,15 @@ import (
 // A trial begins with a burst. A gNB that answers the end of it has no limit that matters. One that answers only the start has run
 // out, and the edge goes on asking at its full pace to see how many requests in a row that gNB skips. From then on only a longer
 // gap is evidence of loss. A gNB that skips too many is treated as one that never answers.
+//
+// A large quota passes a burst, and runs out later. So each burst that is answered is followed by another, until the gNB has answered
+// more than it did before its last gap. That at most doubles the requests, and the gNB never has more than one burst to read.
 const (
 	// burstLength is more than a second's requests. Any of the last burstEnd stands for them all, since N3 may lose some.
 	burstLength = 64
 	burstEnd    = 8
+	// longTrial is more than a minute's requests. A gNB's first trial has so many, and a later one more only if its gaps are regular.
+	longTrial = 3200
 	// A burst that draws no answer at all may have been lost. It is sent again at the next answers, up to mostBursts in all.
 	mostBursts = 8
 	// A trial lasts trialRounds, which is 3 s. Of those a gNB may skip mostSkipped in a row, and still have rounds.
@@ -31,6 +36,12 @@ const (
 type echoLimit struct {
 	excused      uint64 // how many requests in a row it may skip
 	tooSlowUntil mono.Time
+	// A trial has used up its quota between these rounds.
+	provokedFrom, provokedTo uint64
+
+	// A run is the answers between two gaps.
+	run, lastRun uint64
+	nextTrial    uint64 // how many requests that has to see answered, beyond its first burst
 
 	triedAt mono.Time // zero until its first trial since it set up, or the process started
 	trials  backoff
@@ -43,15 +54,25 @@ type echoLimit struct {
 
 // trial is one that is under way. The zero trial is none.
 type trial struct {
-	endsIn   uint64 // its last round
-	bursts   int
-	answered uint64 // a bit for each request of the burst
-	skipped  uint64 // the most requests in a row since
+	endsIn uint64 // its last round
+	// A series is a burst, and length more. The latest has still to be followed by more.
+	length, more uint64
+	deep         bool   // a burst of this series has been answered
+	again        bool   // this is not the first series
+	ranOut       bool   // and it has ended in the middle of a burst too
+	bursts       int    // how often the latest has been sent
+	answered     uint64 // a bit for each of its requests
+	skipped      uint64 // the most requests in a row since the first
 }
 
 func (l *echoLimit) isOnTrial() bool { return l.trial.endsIn != 0 }
 
 func (l *echoLimit) isUndecided() bool { return l.isOnTrial() || l.repeats }
+
+// explains reports whether the gNB may have skipped so many requests before a round's.
+func (l *echoLimit) explains(skipped, round uint64) bool {
+	return skipped <= l.excused || l.provokedFrom < round && round <= l.provokedTo
+}
 
 // patience returns for how many more looks the gNB may be silent, before its path is down.
 func (l *echoLimit) patience() int {
@@ -73,17 +94,48 @@ func burstPlace(sequence uint16) (place int, inBurst bool) {
 // watchLimit takes an answer that follows some skipped requests, or none. It may start a trial.
 func (e *Edge) watchLimit(g *gnb, skipped uint64) {
 	p, l := &g.path, &g.path.limit
+	if skipped > 0 {
+		l.endRun()
+	}
+	l.run++
 	switch {
 	case l.isOnTrial():
-		l.trial.skipped = max(l.trial.skipped, skipped)
-		if skipped > 0 && l.trial.answered == 0 && l.trial.bursts < mostBursts {
+		if skipped > 0 && l.trial.takeGap(skipped) {
 			e.sendBurst(g)
 		}
 	case l.wantsTrial(e.now, skipped):
-		l.triedAt, l.repeats, l.trial = e.now, false, trial{endsIn: p.Asked + trialRounds}
+		l.trial = trial{endsIn: p.Asked + trialRounds, length: l.nextTrial / burstLength, more: l.nextTrial / burstLength}
+		l.triedAt, l.repeats, l.nextTrial = e.now, false, 0
 		e.sendBurst(g)
 		e.askSoon(g)
 	}
+}
+
+// takeGap reports whether to send a burst. A quota's first gap may have been only the end of its period, so a second series measures a
+// whole one. If that is short too, the quota lets the usual pace through.
+func (t *trial) takeGap(skipped uint64) bool {
+	t.skipped = max(t.skipped, skipped)
+	if t.deep {
+		if t.more = t.length; t.again && t.skipped <= mostSkipped {
+			t.more, t.ranOut = 0, t.answered != 0
+		}
+		t.deep, t.again, t.bursts, t.answered = false, true, 0, 0
+	}
+	return t.answered == 0 && t.bursts < mostBursts
+}
+
+// endRun follows a gap.
+func (l *echoLimit) endRun() {
+	l.nextTrial = l.run + burstLength
+	if regular := max(l.run, l.lastRun)-min(l.run, l.lastRun) <= l.run/8; !regular {
+		l.nextTrial = min(l.nextTrial, longTrial)
+	}
+	l.run, l.lastRun = 0, l.run
+}
+
+// beginAgain precedes a gNB's first rounds. It may have had some before, until a trial ended its run.
+func (l *echoLimit) beginAgain() {
+	*l = echoLimit{suspect: true, nextTrial: max(longTrial, l.run+burstLength)}
 }
 
 func (l *echoLimit) wantsTrial(now mono.Time, skipped uint64) bool {
@@ -110,24 +162,37 @@ func (e *Edge) sendBurst(g *gnb) {
 // burstAnswered takes the answer to one request of a burst. It counts also after the trial, since the gNB may have stalled.
 func (e *Edge) burstAnswered(g *gnb, place int) {
 	p, l := &g.path, &g.path.limit
+	l.run++
 	l.trial.answered |= 1 << place
 	if place < burstLength-burstEnd {
 		return
 	}
+	if t := &l.trial; t.more > 0 && isPrefix(t.answered) {
+		if t.deep = true; place == burstLength-1 {
+			t.more, t.bursts, t.answered = t.more-1, 0, 0
+			e.sendBurst(g)
+		}
+		return
+	}
 	if l.isOnTrial() && !p.owes() {
 		e.stop(&p.prover)
+	}
+	if l.trial.ranOut {
+		l.provokedFrom, l.provokedTo = l.trial.endsIn-trialRounds, p.latest
 	}
 	l.tooSlowUntil = 0
 	l.decide(0)
 	e.settlePath(g)
 }
 
+func isPrefix(answered uint64) bool { return answered&(answered+1) == 0 }
+
 // endTrial follows the last round of a trial whose burst has not been answered to its end.
 func (e *Edge) endTrial(g *gnb) {
 	p, l := &g.path, &g.path.limit
 	skipped := max(l.trial.skipped, p.Asked-p.latest)
-	switch burst := l.trial.answered; {
-	case burst&(burst+1) != 0: // a limit would have passed its start, and then nothing. This N3 loses datagrams.
+	switch {
+	case !isPrefix(l.trial.answered): // a limit would have passed its start, and then nothing. This N3 loses datagrams.
 		l.decide(0)
 	case skipped > mostSkipped && !l.suspect:
 		l.trial, l.repeats, l.suspect = trial{}, true, true

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/edge"
 	"baton/internal/model/federation"
@@ -53,11 +52,15 @@ var (
 		"1 in each second":             quota(second, 1),
 		"10 in each second":            quota(second, 10),
 		"45 in each second":            quota(second, 45),
+		"1,000 in each second":         quota(second, 1000),
 	}
 	limitsPerMinute = map[string]func(*rig) filter{
 		"a bucket of 1, 1 a minute":  bucket(time.Minute, 1),
 		"a bucket of 5, 30 a minute": bucket(2*second, 5),
 		"20 in each minute":          quota(time.Minute, 20),
+		"100 in each minute":         quota(time.Minute, 100),
+		"129 in each 5 s":            quota(5*second, 129),
+		"2,900 in each minute":       quota(time.Minute, 2900),
 	}
 )
 
@@ -109,17 +112,28 @@ func TestALimitThatIsSetDuringADownloadLeavesNothingUnbilled(t *testing.T) {
 	}
 }
 
-// Such a quota passes the burst by which the edge tells a limit from a cut.
-func TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor(t *testing.T) {
-	known.Bug(t, 2073, withAndWithout(t, func(r *rig, large bool) error {
-		p := r.servedBehind(quota(time.Minute, map[bool]int{false: 20, true: 100}[large])(r))
-		r.trickle(p, 12*second)
-		r.wait(time.Minute)
-		if billed := int(r.finalBills()[p.IMSI][1] / 88); billed != p.down.sent {
-			return fmt.Errorf("of %d packets %d are heard, and %d billed", p.down.sent, len(p.down.heard), billed)
-		}
-		return nil
-	}))
+// Bug 2073, and a limit. Until a quota has run out in a trial, the edge has heard just what it would have in cuts.
+func TestAQuotaThatIsSetLaterIsTakenForOnlyAFewCuts(t *testing.T) {
+	const kept = 256 << 10 / 88 // packets wait for a path that is down
+	for _, c := range []struct {
+		period     time.Duration
+		most, cuts int
+	}{{time.Minute, 100, 2}, {10 * second, 250, 2}, {2 * time.Minute, 3400, 4}} {
+		t.Run(fmt.Sprint(c.most, " in ", c.period), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, federation.Access{}, nil)
+			p := r.served(r.a1)
+			r.a1.filter = quota(c.period, c.most)(r)
+			for range c.cuts + 1 {
+				r.sendUp(p, false) // or the far end is a stranger
+				r.trickle(p, c.period)
+			}
+			r.wait(second)
+			r.require(r.a.Status().GNBs[0].Mute && r.a.count(edge.PathsLost) <= uint64(c.cuts), "its path has been down %d times", r.a.count(edge.PathsLost))
+			unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
+			r.require(unbilled >= 0 && unbilled <= c.cuts*(packetsIn(3700*ms)+kept), "%d packets are heard, and not billed", unbilled)
+		})
+	}
 }
 
 func TestACutBehindALimitIsNotBilled(t *testing.T) {

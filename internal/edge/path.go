@@ -273,7 +273,8 @@ func (e *Edge) beginRounds(g *gnb) {
 	e.answerers.forget(g)
 	e.answerers.note(g)
 	e.names.listAnswerer(g)
-	p.Answers, p.answeredIn, p.latest, p.limit = true, p.Asked-1, p.Asked-1, echoLimit{suspect: true}
+	p.Answers, p.answeredIn, p.latest = true, p.Asked-1, p.Asked-1
+	p.limit.beginAgain()
 }
 
 // endRounds bills all that a gNB has been sent, and will be, since its silence has turned out to mean nothing.
@@ -303,10 +304,11 @@ func (e *Edge) settlePath(g *gnb) {
 			e.promptly(&p.reordering, waitLeft, func() { e.settlePath(g) })
 			break
 		}
-		if skipped > p.limit.excused && p.limit.isUndecided() {
+		lost := !p.limit.explains(skipped, a.round)
+		if lost && p.limit.isUndecided() {
 			break
 		}
-		if skipped > p.limit.excused {
+		if lost {
 			e.writeOff(g, a.round)
 		}
 		p.answeredIn, p.Settled = a.round, max(p.Settled, a.round)
