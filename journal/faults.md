@@ -967,13 +967,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2380 | A call's interval that began before its gNB's first packet named no gNB, so a successor billed that interval's unproven frames. Found by reading, within the hour. | Fixed: a path has its gNB's ID from the start | `TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone` |
 | 2420 | [A source's successor left 20 ms of a forwarding UE's downlink unbilled](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 2421 | [A successor took a gNB for dead if their association had ended with the last process](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestEdgesThatFail` |
-| 2422 | [A takeover can leave over 5 ms unbilled](second-reading-of-the-pair.md#models-and-code) | **Open**, by the code | None |
+| 2422 | [A takeover could leave a whole backlog unbilled](bills-last-remainders.md#2422-a-turn-leaves-in-pieces) | Fixed; the last piece is a limit | `TestATakeoverLeavesOnePieceOfABacklogUnbilled` |
 | 2423 | [The audit allowed a takeover a packet on each side of its silence](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `TestWhatAnEdgesFaultAllows` |
 | 2424 | [A promise of `skews` allowed a slow answer's error in every run](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `spec/run skews` |
 | 2425 | [Rounds that a gNB had answered went unbilled if it died just after a lost request](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestWhatAGNBHasAnsweredForIsBilledThoughItDiesJustAfterALostRequest` |
 | 2055 | [A cut of over 10 minutes still lets a UE overdraw](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAUESpendsNoCreditTwiceThoughItsSourceIsCutOffForOverTenMinutes` |
-| 2073 | [A large quota of Echo Requests is still taken for a cut](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor` |
 | 891 | [An ID can be another edge's after the federation has passed 63 cores](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeOfAGrownFederationGivesOutNoOlderEdgesID` |
+| 2073 | [A large quota of Echo Requests was still taken for a cut](bills-last-remainders.md#2073-a-trial-as-long-as-the-last-run) | Fixed; one that is set later is a limit | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
 | 2440 | Each Rx request had a goroutine of its own, so a session's ran in any order. An STR just behind its AAR got 5002 and the flow stayed for 3 minutes, in 30 tries of 30. Of two AARs the older won, in 20 of 20. | Fixed | `TestThePolicyFunctionAnswersRx` |
 | 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | Not the product's: no call was refused once each handover awaited the last | None |
@@ -995,14 +995,14 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2205 | A test gNB swallowed a first message while it was being set up, and its UE waited 15 s | Fixed | The audit's schedule `edges` |
 | 2206 | [A slow edge kept its calls on a dead replica](resuming-an-edge.md#a-slow-edge-kept-its-calls-on-a-dead-replica-bug-2206) | Fixed | `TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne` |
 | 2207 | [A fetch that crossed takeovers of both edges could lose its session](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
-| 2208 | [A packet that is refused during a takeover can be billed](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/12795` |
+| 2208 | A packet whose refusal reached a successor was billed, if its tunnel had been closed or was yet to be restored | Fixed: closed tunnels are records. A refusal that no edge hears is a limit. | `TestPacketsWhoseRefusalReachesASuccessorAreNotBilled` |
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed | `TestEdgesThatFail` |
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed, but `edge-deaths` still drops calls at full size | `TestRestarts` |
 | 2143 | [A planned restart yielded to a mirror whose heap was not prepared](edge-pair.md#the-backlog) | Fixed | None: it shows only in timing, in `edge-deaths` |
 | 2460 | An SMS came again if its UE acknowledged it in a cut, and deregistered as that ended: the goodbye passed the RP-ACK's next repeat, and ended the repeats | Fixed: the RP-ACK goes before each goodbye | `TestSMS` |
 | 2426 | [Calls drop when only the active member loses its core](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
-| 2381 | [A hurried verdict wrote off packets that the UE had](a-calls-interval.md#what-further-seeds-found) | **Open** | Seeds 91163 and 91176 of `TestWholeEdgeSeeds` |
-| 2382 | [An edge kept counts unsaved](a-calls-interval.md#what-further-seeds-found) | **Open** | Seed 91789 of `TestWholeEdgeSeeds` |
+| 2381 | [A target wrote off packets whose verdict was only late](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestAnOverdueVerdictCountsWhateverHasHappenedMeanwhile` |
+| 2382 | [A target waited 30 minutes for a source that had lost its records](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
 | 2600 | A prepaid UE overdrew by 2 kB. Its receiver was a lying phone in two halves: one denied 5 kB, which the other then admitted | A limit | `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits`. The seeds of edges do not yet recognise it. |
 | 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits 100 ms for it | `TestIdleUEs` |

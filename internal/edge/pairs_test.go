@@ -108,3 +108,34 @@ func TestProceduresThatCrossTheFaultsOfPairs(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2422. One turn carries 200 ms of three calls and a download, and its machine dies after some piece of that.
+func TestATakeoverLeavesOnePieceOfABacklogUnbilled(t *testing.T) {
+	for pieces := range 9 {
+		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
+			t.Parallel()
+			r := newPairedRig(t, 0)
+			calls, download := []*phone{r.served(r.a1), r.served(r.a1), r.served(r.a2)}, r.served(r.a1)
+			var hangUps []func()
+			for _, p := range calls {
+				hangUps = append(hangUps, r.call(p))
+			}
+			r.ping(download)
+			r.wait(second)
+			r.a.turnAt = r.Now().Add(200 * ms)
+			r.a.pair.diesAfterPiece = func() bool { pieces--; return pieces == -1 }
+			r.sendDownFast(download, 400)
+			r.wait(second)
+			for _, hangUp := range hangUps {
+				hangUp()
+			}
+			r.wait(second)
+			r.require(pieces < 0, "the turn has had too few pieces")
+			for _, p := range calls {
+				r.require(r.a.pair.unbilled[p] <= 88, "%d bytes of a call may be free", r.a.pair.unbilled[p])
+			}
+			r.require(r.a.pair.unbilled[download] <= 32*88, "%d bytes of the download may be free", r.a.pair.unbilled[download])
+			r.requireFairBills()
+		})
+	}
+}

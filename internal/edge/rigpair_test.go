@@ -30,8 +30,11 @@ type paired struct {
 	fromGNBs, toGNBs []func()
 	sent             int // of the latter
 
-	lastSent pairtest.Output
-	unbilled map[*phone]uint64 // the most that successors may take off its bill, though it was sent
+	lastSent  uint64 // a turn
+	lastPiece []queued
+	// diesAfterPiece, if it is set, is asked after each piece but a turn's last.
+	diesAfterPiece func() bool
+	unbilled       map[*phone]uint64 // the most that successors may take off its bill, though it was sent
 }
 
 // term is one Edge, and its Output.
@@ -94,10 +97,10 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	}
 }
 
-// allowUnbilled allows for the packets of the one turn that has left, if its mirror was not told so.
+// allowUnbilled allows for the packets of the one piece that has left, if its mirror was not told so.
 func (p *paired) allowUnbilled(s *records.Store) {
-	if last := p.lastSent; s.Get(records.Deliveries, last.Turn) != nil && slices.Equal(s.Get(records.Deliveries, last.Turn), last.Deliveries) {
-		for _, q := range last.Note.([]queued) {
+	if s.Get(records.Deliveries, p.lastSent) != nil {
+		for _, q := range p.lastPiece {
 			if m, _ := gtpu.Parse(q.datagram); q.label[0] != 0 {
 				p.unbilled[p.site.r.phoneIn(m.Payload)] += uint64(len(m.Payload))
 			}
@@ -150,8 +153,18 @@ func (p *paired) endTurn() {
 	}
 	o.N3 = func() {
 		p.site.r.require(p.latest == t, "%v sends after its successor has begun", t.machine)
-		p.lastSent = o
+		var pieces proxy.Pieces
+		p.lastSent, p.lastPiece = o.Turn, nil
 		for _, q := range n3 {
+			if pieces.Begins(q.label) {
+				if p.diesAfterPiece != nil && p.diesAfterPiece() {
+					t.machine.Die(time.Hour)
+					return
+				}
+				t.machine.Leaving(o.Turn, pieces.Before())
+				p.lastPiece = nil
+			}
+			p.lastPiece = append(p.lastPiece, q)
 			output{p.site}.N3(q.to, q.datagram)
 		}
 	}
@@ -182,7 +195,7 @@ func (t *term) Send(to netip.AddrPort, datagram []byte) {
 	t.toCore = append(t.toCore, queued{to: to, datagram: slices.Clone(datagram)})
 }
 
-// requireFairBills is requireExactBills, but for the turn that each takeover may leave unbilled.
+// requireFairBills is requireExactBills, but for the piece of a turn that each takeover may leave unbilled.
 func (r *rig) requireFairBills() {
 	r.Helper()
 	billed := r.finalBills()

@@ -62,7 +62,7 @@ func TestAStrangersFirstPacketFollowsOneCheckpointThatHasItsFlowAndItsCost(t *te
 	}
 }
 
-// Bug 2270: a checkpoint leaves out the bytes of an overdue verdict, and books the saved receipts of a sender that has been silent since.
+// Bug 2270: a checkpoint must have the bytes of an overdue verdict, since books leave out the saved receipts of a sender that has been silent since.
 func TestASuccessorGoesOnFromAReceiptThatALateVerdictHasProven(t *testing.T) {
 	const size, frames = 88, 16
 	sender, far := session.NewID(federationtest.Ground.Shard(), 2), pathtest.Address(1)
@@ -75,7 +75,7 @@ func TestASuccessorGoesOnFromAReceiptThatALateVerdictHasProven(t *testing.T) {
 	p.borrowUnproven([]session.Count{p.flows.sources.fromPhones[0].receipts[0].Count})
 	c.now = c.now.Add(2 * time.Second)
 	c.endTurn()
-	c.beam.DoubtVerdict(c.now, 0)
+	c.beam.VerdictOverdue(c.now, 0)
 	c.beam.TakeVerdict(c.now, 0, Verdict{0})
 	p.report()
 	p.counted(p.usage.reports)

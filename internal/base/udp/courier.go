@@ -91,9 +91,17 @@ func (k *Courier) moved(by uint32) {
 	}
 }
 
-// SendNext sends the oldest turn's datagrams, unless that is later than a turn, and reports whether it has.
-// It calls between, unless that is nil, when the Outbox's have gone.
-func (k *Courier) SendNext(upTo uint64, between func(turn uint64)) bool {
+// Witness is told how far a turn's datagrams of an Outbox have got.
+type Witness interface {
+	// Next is shown the label of each, and reports whether all before it must go first. Leaving then follows.
+	Next(Label) (waits bool)
+	Leaving(turn uint64)
+	// Left follows the last, ahead of the Conn's.
+	Left(turn uint64)
+}
+
+// SendNext sends the oldest turn's datagrams, unless that is later than a turn, and reports whether it has. w may be nil.
+func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	k.sending.Lock()
 	defer k.sending.Unlock()
 	l := k.next(upTo)
@@ -101,9 +109,17 @@ func (k *Courier) SendNext(upTo uint64, between func(turn uint64)) bool {
 		return false
 	}
 	k.first.bytes, k.first.in.readAt, k.second.in.readAt = l.bytes, l.readAt, l.readAt
+	for at := k.first.head.done; w != nil && at < l.upTo; {
+		entry, next := k.first.entryAt(at)
+		if w.Next(labelOf(entry)) {
+			k.first.sendUpTo(at)
+			w.Leaving(l.turn)
+		}
+		at = next
+	}
 	k.first.sendUpTo(l.upTo)
-	if between != nil {
-		between(l.turn)
+	if w != nil {
+		w.Left(l.turn)
 	}
 	l.held.sendTo(&k.second)
 	if l.then != nil {

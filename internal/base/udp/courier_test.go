@@ -97,3 +97,35 @@ type roomy struct{ bytes []byte }
 
 func (r *roomy) Bytes() []byte { return r.bytes }
 func (*roomy) Grow() bool      { return false }
+
+// witness has each datagram with a label wait, and notes how many have come at each word.
+type witness struct {
+	receiver *Conn
+	come     int
+	words    []int
+}
+
+func (w *witness) Next(l Label) bool { return l != Label{} }
+
+func (w *witness) Leaving(uint64) {
+	for batch := w.receiver.Read(0, mono.Now().Add(10*time.Second)); len(batch) > 0; batch = w.receiver.Read(0, 0) {
+		w.come += len(batch)
+	}
+	w.words = append(w.words, w.come)
+}
+
+func (w *witness) Left(turn uint64) { w.Leaving(turn) }
+
+func TestACourierTellsItsWitnessOfEachPiece(t *testing.T) {
+	w := &witness{receiver: loopback(t)}
+	first := NewOutbox(loopback(t), &roomy{make([]byte, outboxRestartsAt)}, nil, func() {})
+	courier := NewCourier(first, loopback(t))
+	defer courier.Close()
+	for _, label := range []uint64{0, 0, 1, 0, 0, 1} {
+		first.SendLabelled(w.receiver.local, []byte("packet"), Label{label})
+	}
+	courier.Take(1, nil)
+	if courier.SendNext(1, w); !slices.Equal(w.words, []int{2, 5, 6}) {
+		t.Errorf("it is told after %v datagrams", w.words)
+	}
+}

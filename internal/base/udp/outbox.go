@@ -59,7 +59,7 @@ func NewOutbox(c *Conn, m Memory, owed func(label Label, datagram []byte) bool, 
 		entry, next := o.entryAt(at)
 		run := int(native.Uint16(entry[runAt:]))
 		settled := native.Uint16(entry[portAt:]) == 0 || run != 0 && o.head.receipts.sent(run-1, entry[ordinalAt])
-		if settled || !owed(Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}, entry[entryHeader:]) {
+		if settled || !owed(labelOf(entry), entry[entryHeader:]) {
 			dropped = append(dropped, entry)
 		}
 		entries, at = append(entries, entry), next
@@ -129,6 +129,10 @@ func (o *Outbox) entryAt(at uint32) (entry []byte, next uint32) {
 	entry = o.bytes[headBytes+int(at):]
 	entry = entry[:entryHeader+int(native.Uint16(entry))]
 	return entry, at + uint32(len(entry))
+}
+
+func labelOf(entry []byte) Label {
+	return Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}
 }
 
 // Send implements Socket, with the zero Label.

@@ -17,6 +17,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/protocol/signed"
 )
@@ -57,6 +58,7 @@ type gate struct {
 	unsent       atomic.Int64 // turns
 
 	courier   *udp.Courier
+	pieces    proxy.Pieces
 	documents []byte
 	showAt    mono.Time
 	leaveBy   mono.Time
@@ -169,7 +171,7 @@ func (g *gate) sendNext() bool {
 	if upTo > 0 {
 		g.addresses.Answer()
 	}
-	return g.courier.SendNext(upTo, g.left)
+	return g.courier.SendNext(upTo, g)
 }
 
 // leaves reports whether a member that does not serve, and has been told to end, may do so.
@@ -189,7 +191,18 @@ func (g *gate) flush() (due mono.Time) {
 	return due
 }
 
-func (g *gate) left(turn uint64) {
+// Next implements udp.Witness.
+func (g *gate) Next(label udp.Label) bool { return g.pieces.Begins(label) }
+
+// Leaving implements udp.Witness.
+func (g *gate) Leaving(turn uint64) {
+	g.member.Leaving(turn, g.pieces.Before())
+	g.flush()
+}
+
+// Left implements udp.Witness.
+func (g *gate) Left(turn uint64) {
+	g.pieces.Reset()
 	g.member.Left(turn)
 	g.flush()
 }

@@ -44,6 +44,7 @@ type active struct {
 	posted     uint64  // the latest turn
 	postedAt   mono.Time
 	left       uint64
+	leaving    progress
 	freshUntil mono.Time
 
 	pairAt    mono.Time
@@ -157,6 +158,13 @@ func (m *Member) SureUntil() mono.Time {
 	return answered.Add(witness.Quiet / 2)
 }
 
+// Leaving is Left for the packets in the first bytes of a turn's Deliveries.
+func (m *Member) Leaving(turn uint64, bytes int) {
+	if m.active.leaving = (progress{turn, uint64(bytes)}); m.active.stream != nil {
+		m.link.hurry()
+	}
+}
+
 // Left says that a turn's packets have been sent on N3. Flush should follow at once, or a successor would take them off the bill.
 func (m *Member) Left(turn uint64) {
 	a := &m.active
@@ -164,7 +172,7 @@ func (m *Member) Left(turn uint64) {
 	for len(a.gate) > 0 && a.gate[0].turn <= turn {
 		isNews, a.gate = isNews || a.gate[0].bills, a.gate[1:]
 	}
-	a.left = turn
+	a.left, a.leaving = turn, progress{}
 	if a.stream != nil && isNews {
 		m.link.hurry()
 	}

@@ -47,10 +47,14 @@ type status struct {
 
 	// From a member that serves.
 	left             uint64 // the last turn whose packets have gone
+	leaving          progress
 	wantsOut, yields bool
 	// From a mirror: the last datagram lay beyond its position.
 	missing bool
 }
+
+// progress is how much of a turn's Deliveries has gone. It is zero between turns.
+type progress struct{ turn, bytes uint64 }
 
 func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.to)
@@ -67,6 +71,8 @@ func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.stream)
 	wire.Int(c, &s.position)
 	wire.Int(c, &s.left)
+	wire.Int(c, &s.leaving.turn)
+	wire.Int(c, &s.leaving.bytes)
 	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missing)
 }
 

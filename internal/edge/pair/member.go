@@ -280,7 +280,7 @@ func (m *Member) speak() (next mono.Time) {
 		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}
-	s.left, s.yields = m.active.left, m.yields()
+	s.left, s.leaving, s.yields = m.active.left, m.active.leaving, m.yields()
 	s.wantsOut = s.pairing != 0 && (m.claims || m.active.wantsOut)
 	return m.sendStream(&s)
 }

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -22,6 +23,7 @@ type mirror struct {
 	pending  []byte // the part of an item that has come
 	decoder  decoder
 	doubts   []uint64 // the turns that have a record of their deliveries
+	trimmed  progress // what the first of those records no longer has
 
 	begun bool
 	clock records.Clock // the active member's
@@ -63,6 +65,7 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 	if r.begun && m.over == "" {
 		m.store.SetClock(r.clock + records.Clock(r.lead))
 		m.settleDoubts(p.left)
+		m.trimDoubt(p.leaving)
 	}
 }
 
@@ -141,6 +144,22 @@ func (m *Member) settleDoubts(left uint64) {
 		m.store.Delete(records.Deliveries, r.doubts[0])
 	}
 	m.store.Commit()
+}
+
+// trimDoubt follows word that some of a turn's packets have gone.
+func (m *Member) trimDoubt(gone progress) {
+	r := &m.mirror
+	if len(r.doubts) == 0 || r.doubts[0] != gone.turn {
+		return
+	}
+	if r.trimmed.turn != gone.turn {
+		r.trimmed = progress{turn: gone.turn}
+	}
+	if list := m.store.Get(records.Deliveries, gone.turn); gone.bytes > r.trimmed.bytes && gone.bytes-r.trimmed.bytes < uint64(len(list)) {
+		m.store.Put(records.Deliveries, gone.turn, slices.Clone(list[gone.bytes-r.trimmed.bytes:]))
+		m.store.Commit()
+		r.trimmed = gone
+	}
 }
 
 func (m *Member) watchActive() (next mono.Time) { return m.await(MirrorPatience) }

@@ -53,6 +53,7 @@ type event struct {
 // lineage is an edge from one beginning with no records.
 type lineage struct {
 	sent       map[uint64]uint64 // by the number of a turn that has left: its digest
+	leftAt     map[uint64]mono.Time
 	last       uint64
 	unbilled   int // packets that left, and were taken back
 	successors int
@@ -139,7 +140,7 @@ func (y *toy) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	l := &loop{Machine: m}
 	y.loops[m] = l
 	if _, err := binary.Decode(m.Store.Get(head, 0), binary.LittleEndian, &l.state); err != nil {
-		l.Lineage, y.lineages = uint64(len(y.lineages)), append(y.lineages, &lineage{sent: map[uint64]uint64{}})
+		l.Lineage, y.lineages = uint64(len(y.lineages)), append(y.lineages, &lineage{sent: map[uint64]uint64{}, leftAt: map[uint64]mono.Time{}})
 		for range 4000 { // so that a copy takes some turns
 			y.change(l)
 		}
@@ -171,6 +172,9 @@ func (y *toy) takeBack(l *loop, line *lineage, unsent []pairtest.Output) {
 		number := binary.BigEndian.Uint64(packet)
 		if _, left := line.sent[number]; left {
 			line.unbilled++
+			if early := line.leftAt[line.last].Sub(line.leftAt[number]); early > 45*ms { // a limit (bug 2422)
+				y.Fatalf("%v takes back packet %d, which left %v before the last", l, number, early)
+			}
 		}
 		l.Store.Put(records.Unsent, number, nil)
 		l.Store.Delete(records.Deliveries, turn)
@@ -218,7 +222,7 @@ func (y *toy) turn(l *loop) {
 		if is.Turns <= line.last {
 			y.Fatalf("%v sends turn %d after turn %d has left", l, is.Turns, line.last)
 		}
-		line.sent[is.Turns], line.last = is.Digest, is.Turns
+		line.sent[is.Turns], line.leftAt[is.Turns], line.last = is.Digest, y.now, is.Turns
 		y.silence, y.sentAt = max(y.silence, y.now.Sub(y.sentAt)), y.now
 	}})
 }
@@ -237,6 +241,21 @@ func settledToy(t *testing.T, seed uint64) *toy {
 	y.run(pairtest.Settled)
 	y.silence = 0
 	return y
+}
+
+// A limit. A mirror that has stalled answers for many turns at once, and word of their leaving is lost. takeBack holds the bound.
+func TestMembersThatAreCutApartLeaveOnlyTheirLastTurnsUnbilled(t *testing.T) {
+	y := settledToy(t, 1)
+	active, mirror := y.awaitPair(ms)
+	mirror.Pause(20 * ms)
+	y.run(20*ms + 20*time.Microsecond)
+	mirror.Deafen(10 * ms)
+	y.run(5 * ms)
+	active.Die(time.Hour)
+	y.run(pairtest.Settled)
+	if line := y.lineages[0]; line.successors != 1 || line.unbilled < 2 {
+		t.Errorf("%d successors have left %d turns unbilled", line.successors, line.unbilled)
+	}
 }
 
 func TestAPairOutlivesEachFaultAtEachStepOfATurn(t *testing.T) {

@@ -23,10 +23,10 @@ import (
 
 // A label has what it takes to undo a count. That of a datagram which is no UE's delivery has only its turn.
 //
-//	bytes(24) unpaid(8) the UE's serial number(32) | the sender's address(32) the turn(32)
+//	bytes(24) flags(8) the UE's serial number(32) | the sender's address(32) the turn(32)
 const (
-	unpaidLabel           = 1 << 32
-	bytesShift, fromShift = 40, 32
+	unpaidLabel, voiceLabel = 1 << 32, 1 << 33
+	bytesShift, fromShift   = 40, 32
 	// deliveryBytes is a label without its turn.
 	deliveryBytes = 12
 )
@@ -38,6 +38,9 @@ func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) 
 	network, paid := p.beam.Delivery(ip)
 	if !paid {
 		p.delivering[0] |= unpaidLabel
+	}
+	if ip.Voice() {
+		p.delivering[0] |= voiceLabel
 	}
 	p.deliver(now, u, network, ip)
 	p.delivering = udp.Label{}

@@ -67,6 +67,3 @@ func (p *Proxy) takeProofs() {
 		}
 	}
 }
-
-// HasUnproven reports whether a UE has been sent packets that a gNB has yet to answer for.
-func (p *Proxy) HasUnproven(id UE) bool { return p.find(id) != nil && p.beam.HasUnproven(id.index()) }

@@ -248,9 +248,10 @@ func (m *Machine) send() {
 		if len(m.outbox) > 0 && m.survives() && m.cuts == 0 && m.outbox[0].Turn <= m.member.MayLeave(m.Now()) {
 			o := m.outbox[0]
 			m.rest, m.noted, m.outbox = &o, false, m.outbox[1:]
-			call(o.N3)
-			m.wake(0)
-			m.survives()
+			if call(o.N3); m.process != nil {
+				m.wake(0)
+				m.survives()
+			}
 		}
 	case !m.noted:
 		m.member.Left(m.rest.Turn)
@@ -261,6 +262,12 @@ func (m *Machine) send() {
 		m.rest = nil
 		m.wake(0)
 	}
+}
+
+// Leaving may be called from a turn's N3. It tells the mirror at once.
+func (m *Machine) Leaving(turn uint64, bytes int) {
+	m.member.Leaving(turn, bytes)
+	m.member.Flush(m.Now())
 }
 
 func call(f func()) {

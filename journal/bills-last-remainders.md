@@ -1,0 +1,43 @@
+# The last wrong bills at edges
+
+Seven rows were left under bills. Most had one shape: somebody who did not know guessed, where somebody who knew could have been asked.
+
+## 2381 and 2382: only the source knows
+
+A trace of seeds 91163 and 91176 showed that the gNB's path had never been in doubt. The *verdict* was: it was 2 s late, and the UE had gone on to a third edge. A late verdict was treated like a gNB that is down, so the next handover or restart wrote its bytes off. In seed 91789 the source had lost its records, and the target waited its 30 minutes.
+
+| option | verdict |
+|---|---|
+| When a verdict is late, the target goes on in a new branch, and the source bills its own bytes | It would end all waiting. But a receipt for another phone's packets has no branch. |
+| **Nothing but the verdict decides. The next last state lists the bytes again, and the target asks whether the source still owes one.** | Chosen. It removed a state. |
+
+**Cost.** Behind a source that is dead for good, the few packets that later handovers list wait for those 30 minutes too.
+
+## 2073: a trial as long as the last run
+
+[The first fix](a-limit-is-not-a-cut.md) rejected a long burst, since it would overflow the gNB's socket. But the bursts can clock themselves: the next goes when the last is answered. 3,200 requests then take 50 round trips, and never more than 64 wait.
+
+A gNB's first answer starts such a trial, so a quota is found before any UE is served. After a gap the trial is as long as the run of answers before it.
+
+| wrong guess | what the tests showed |
+|---|---|
+| A limit that passes a burst, and is then silent for under 1.2 s, never bites | A bucket of 200 that fills at 10 a second does: 163 packets went unbilled. So did 129 in 5 s, whose first gap was only the end of a period. A second series now measures a whole one. |
+| Any burst whose end is answered can be followed by another | An N3 that lost half was taken for a limit: 1,551 packets billed for 1,031. A burst with a hole now ends the trial, as before. |
+| A trial costs no bill | It used up a quota of 1,000 a second, and 83 packets were written off. Gaps that it has provoked twice are now excused. |
+
+**The limit.** A quota that is set later first shows as a silence, and nothing before that differs from a cut. A trial then needs a second silence, or a link that flaps twice would have its losses billed for an hour. `TestAQuotaThatIsSetLaterIsTakenForOnlyAFewCuts` holds the bound.
+
+**Cost.** A quota that runs out in 3,200 requests, and then keeps a gNB silent for over 1.2 s, makes it one that never answers. That is so even if the usual pace would never have reached it.
+
+## 2422: a turn leaves in pieces
+
+No mirror can know of the packets that its active member sent just before it died. But it need not doubt a whole backlog: on starved processors a turn had 3 to 8 frames of each UE.
+
+| option | verdict |
+|---|---|
+| Short turns | They narrow it, and a stall still makes a long one. |
+| Send a UE's next frame only once the mirror has confirmed the last | It also bounds a failing link. But a mirror that takes over 20 ms to answer would then starve every call. |
+| One packet of each UE in a piece | A download would need a word to the mirror for each packet. |
+| **One voice frame and 32 other packets, and a word after each piece, with no wait** | Chosen. A turn with no backlog and no fast download is one piece. |
+
+**The limit.** Words that are lost leave their pieces in doubt. A member sends only while the mirror has answered a word of the last 45 ms, which bounds that. Every test of the pair checks it.
