@@ -41,3 +41,32 @@ No mirror can know of the packets that its active member sent just before it die
 | **One voice frame and 32 other packets, and a word after each piece, with no wait** | Chosen. A turn with no backlog and no fast download is one piece. |
 
 **The limit.** Words that are lost leave their pieces in doubt. A member sends only while the mirror has answered a word of the last 45 ms, which bounds that. Every test of the pair checks it.
+
+## 2055: no time frees an edge's downlink
+
+A slice and a hold each gave up on a silent edge after ten minutes. Now both wait until the home has asked that edge and had its answer, or the edge is retired. The edge answers once no copy of that session has counts to save, which is at once if it has lost its memory.
+
+| option | verdict |
+|---|---|
+| Wait for a reckoning of every edge | One edge that is off would hold everybody's credit. |
+| Ask the edge for all its sessions at once | It would have to mark how far each phone's reports had got. An edge that was cut off also still believes that it serves those UEs. |
+| Have the target ask its source | That does not outlast the session. |
+| **The home asks the epoch's edge, about one session** | Chosen. A hold keeps its edges and their figures. A slice's question is only in the leader's memory. |
+
+Writing the test for each way of leaving found two more faults. A slice was freed after 15 s if its session ended (2520), and the edge itself dropped its counts after 30 minutes (2521).
+
+The answer only lifts a floor, and frees nothing sooner than before. An edge may have forwarded some packets of its epoch to another, so its word does not cover all of its core's figure.
+
+**By the code,** a hold knows the edges of only the last three secrets. So a slice is still freed with its session if the UE has been handed over again since, and the session ends before the first edge is heard.
+
+## 999: what is left, and what would fix it
+
+Uplink to another phone that never arrived is held for ten minutes. Only its receiver knows that it never arrived, and a sender that has lost its session cannot send it a Close. Nothing was built.
+
+| option | would leave |
+|---|---|
+| Close the flows before a goodbye, and have the old edge hand them to its rescuer | A dead old edge, a UE that registers afresh, and a receiver that is out of reach just then |
+| The old edge asks every other edge for the receiver's count | Native receivers and a dead old edge. It asks all edges, since an address names none. |
+| Replicas name each receiver to the home, which has an anchor send it a Close. The receiver answers in its report, as for a receipt. | Only a receiver that is silent, which is a limit. It needs a new count, a new note, and phones that know both. |
+
+The last is the root. It changes the meter's and the anchor's packet paths.

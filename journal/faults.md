@@ -971,7 +971,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2423 | [The audit allowed a takeover a packet on each side of its silence](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `TestWhatAnEdgesFaultAllows` |
 | 2424 | [A promise of `skews` allowed a slow answer's error in every run](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `spec/run skews` |
 | 2425 | [Rounds that a gNB had answered went unbilled if it died just after a lost request](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestWhatAGNBHasAnsweredForIsBilledThoughItDiesJustAfterALostRequest` |
-| 2055 | [A cut of over 10 minutes still lets a UE overdraw](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAUESpendsNoCreditTwiceThoughItsSourceIsCutOffForOverTenMinutes` |
+| 2055 | [A cut of over 10 minutes still let a UE overdraw](bills-last-remainders.md#2055-no-time-frees-an-edges-downlink) | Fixed | `TestAUESpendsNoCreditTwiceHoweverLongItsOldEdgeIsCutOff` |
+| 2520 | So did a rescue or a new registration beside such a cut, and a cut of a minute if the session ended after a handover with no last state | Fixed, with 2055 | The same |
+| 2521 | An edge gave up its counts after 30 minutes with no answer, though a home takes them for a week | Fixed | The same |
 | 891 | [An ID can be another edge's after the federation has passed 63 cores](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeOfAGrownFederationGivesOutNoOlderEdgesID` |
 | 2073 | [A large quota of Echo Requests was still taken for a cut](bills-last-remainders.md#2073-a-trial-as-long-as-the-last-run) | Fixed; one that is set later is a limit | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |

@@ -1,7 +1,7 @@
 /* A prepaid UE is handed over, and its target may have to go on from the snapshot. It follows internal/phone/slice.go.
  *
  * Every packet is one unit, and its count reaches the home at any time, or is known only to the source until that is heard.
- * The source's core knows what it has carried. The source may die once it has frozen, and one that lives is heard within the ten minutes.
+ * The source's core knows what it has carried. The source may die once it has frozen, and one that is dead returns with no memory, or is retired.
  * The last state is always lost: with it the target has the whole spend, and reserves nothing. */
 #include "check.h"
 

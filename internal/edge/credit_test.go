@@ -185,7 +185,13 @@ func TestARescuedUEHasNothingHeldForWhatAnotherHasTaken(t *testing.T) {
 }
 
 // A limit. An edge that is only cut off would have that downlink billed.
-func TestWhatADeadEdgeHadNotReportedIsHeldForTenMinutes(t *testing.T) {
+func TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired(t *testing.T) {
+	t.Run("it returns with no memory", func(t *testing.T) { heldUntil(t, func(r *rig) { r.reboot(r.a) }) })
+	t.Run("it is retired", func(t *testing.T) { heldUntil(t, func(r *rig) { r.retire(r.a) }) })
+}
+
+func heldUntil(t *testing.T, then func(r *rig)) {
+	t.Parallel()
 	const aSecond = 50 * 88
 	r := newRig(t, federation.Access{}, nil)
 	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
@@ -200,6 +206,9 @@ func TestWhatADeadEdgeHadNotReportedIsHeldForTenMinutes(t *testing.T) {
 	r.wait(time.Minute)
 	held := r.atHome(p).HeldBytes
 	r.require(held > 0 && held <= 3*aSecond/2 && p.Sessions == 1, "%d bytes are held, and it has had %d sessions", held, p.Sessions)
-	r.wait(10 * time.Minute)
+	r.wait(11 * time.Minute)
+	r.require(r.atHome(p).HeldBytes == held, "%d bytes are held, of %d", r.atHome(p).HeldBytes, held)
+	then(r)
+	r.wait(15 * second)
 	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are still held", r.atHome(p).HeldBytes)
 }

@@ -56,7 +56,7 @@ func (r *rig) refusedInATakeover(meanwhile func(p *phone)) *phone {
 // Bug 2208.
 func TestPacketsWhoseRefusalReachesASuccessorAreNotBilled(t *testing.T) {
 	for name, meanwhile := range map[string]func(r *rig, p *phone){
-		"the connection is closed":  func(r *rig, p *phone) { r.a1.Release(p.UE) },
+		"the connection is closed":  func(r *rig, _ *phone) { r.a1.Reset() },
 		"it has yet to be restored": func(r *rig, p *phone) { r.a1.LoseTunnel(p.UE) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,7 +74,7 @@ func TestPacketsWhoseRefusalReachesASuccessorAreNotBilled(t *testing.T) {
 // A limit. The successor hears just what it would have if the gNB had taken those packets.
 func TestOnlyUnprovenPacketsAreBilledIfNoEdgeHearsTheirRefusal(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
-	p := r.refusedInATakeover(func(p *phone) { r.a1.Release(p.UE) })
+	p := r.refusedInATakeover(func(*phone) { r.a1.Reset() })
 	r.wait(200 * ms)
 	r.a.resume()
 	r.wait(2 * second)

@@ -3,7 +3,6 @@ package edge_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"baton/internal/base/known"
 	"baton/internal/model/federation"
@@ -29,24 +28,4 @@ func TestARescuedUEHasBackWhatItSentToAnotherInVain(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-func TestAUESpendsNoCreditTwiceThoughItsSourceIsCutOffForOverTenMinutes(t *testing.T) {
-	const balance = 1 << 20
-	debtAfter := func(cut time.Duration) error {
-		r, p := cutOffInADownload(t, balance)
-		r.spendForAMinute(p, balance)
-		r.wait(cut)
-		r.spendForAMinute(p, balance)
-		r.Drop = nil
-		r.wait(time.Minute)
-		if left := r.atHome(p).BalanceBytes; left < 0 {
-			return fmt.Errorf("after %v its balance is %d", cut, left)
-		}
-		return nil
-	}
-	if wrong := debtAfter(time.Minute); wrong != nil {
-		t.Fatal(wrong)
-	}
-	known.Bug(t, 2055, debtAfter(11*time.Minute))
 }

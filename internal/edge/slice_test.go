@@ -121,7 +121,7 @@ func TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffFromItsOwnCoreToo(t *testing.T
 			r.require(r.atHome(p).BalanceBytes < before, "the source had no counts")
 		},
 		"it returns with no memory": func(r *rig, _ *phone) { r.killWithItsMachine(func() { r.Drop = nil }) },
-		"it never returns":          func(r *rig, _ *phone) { r.wait(9 * time.Minute) },
+		"it is retired":             func(r *rig, _ *phone) { r.retire(r.a) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, p := cutOffInADownload(t, balance)
@@ -169,4 +169,65 @@ func TestAHandoverFailsIfTheUEPassesItsSliceWhileItWaitsForItsTurn(t *testing.T)
 	r.wait(4 * second)
 	r.require(r.a1.Heard["HandoverCommand"] == 0, "it was told to go")
 	r.handOver(p, r.b1)
+}
+
+// retire takes an edge out of the nodes' file.
+func (r *rig) retire(s *site) {
+	file := r.file.Clone()
+	file.BuryCore(s.id.Core())
+	r.Revise(file)
+}
+
+// Bug 2055. The old edge has downlink that it has not reported. The UE spends all that it may before that edge returns.
+func TestAUESpendsNoCreditTwiceHoweverLongItsOldEdgeIsCutOff(t *testing.T) {
+	const balance = 1 << 20
+	cutOffInACall := func(t *testing.T) (*rig, *phone) {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: balance})[0], r.a1)
+		r.announce(r.a, r.b, 0, time.Minute, 10*second)
+		r.ping(p)
+		r.sendDownFast(p, 5050)
+		r.cutOff(r.a.id)
+		return r, p
+	}
+	restart := func(r *rig, p *phone) {
+		p.LosePower()
+		p.SwitchOn(r.b1.GNB)
+		r.Await(time.Minute, "it is served", p.Serving)
+	}
+	for name, c := range map[string]struct {
+		leave func(t *testing.T) (*rig, *phone)
+		cut   time.Duration
+	}{
+		"in a handover": {func(t *testing.T) (*rig, *phone) { return cutOffInADownload(t, balance) }, 65 * time.Minute},
+		"in a handover, and the session ends": {func(t *testing.T) (*rig, *phone) {
+			r, p := cutOffInADownload(t, balance)
+			p.Deregister(false)
+			r.wait(second)
+			restart(r, p)
+			return r, p
+		}, time.Minute},
+		"the UE is rescued": {func(t *testing.T) (*rig, *phone) {
+			r, p := cutOffInACall(t)
+			p.Camp(r.b1.GNB)
+			r.sendUp(p, false)
+			return r, p
+		}, 12 * time.Minute},
+		"it registers afresh": {func(t *testing.T) (*rig, *phone) {
+			r, p := cutOffInACall(t)
+			restart(r, p)
+			return r, p
+		}, 12 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, p := c.leave(t)
+			r.wait(c.cut)
+			before := r.spendForAMinute(p, balance)
+			r.Drop = nil
+			r.wait(time.Minute)
+			home := r.atHome(p)
+			r.require(home.BalanceBytes >= 0 && home.BalanceBytes < before && home.HeldBytes == 0, "its balance goes from %d to %d, with %d held", before, home.BalanceBytes, home.HeldBytes)
+		})
+	}
 }

@@ -253,7 +253,7 @@ func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phone(i).relayed.of
 
 // Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from the snapshot.
 // It reports whether it had the last state.
-func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
+func (b *Beam) Commit(now mono.Time, i Index, source session.NodeID, last []byte) (whole bool) {
 	p := b.at(now, i)
 	r, askedUnder := p.relayed, p.epoch
 	var given lastState
@@ -266,7 +266,7 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		p.inherit()
 	} else {
 		p.skipPredecessor()
-		p.wallet.leaveSlice(p, askedUnder, b.cfg.Topology.AtLevel(level.V6))
+		p.wallet.leaveSlice(p, source, askedUnder, b.cfg.Topology.AtLevel(level.V6))
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now

@@ -15,15 +15,13 @@ import (
 //
 // The reservation falls to what the source really spent, as soon as the source says so, or to the most that it can have, once its core
 // has told the home. What is left of it is ended by the home, whose bill has those bytes once every core and gateway has flushed its
-// usage. A silent source may still have downlink that only it knows of, so the home then waits for it, as it does after a rescue.
+// usage. A silent source may still have downlink that only it knows of, so the home then waits until that has handed in its counts or been retired.
 
 const (
 	// maxSliceBytes is more than a UE can move while its handover is prepared.
 	maxSliceBytes = 64 << 20
 	// askBillEvery repeats the question. The home answers only a repeat that finds the flush done.
 	askBillEvery = 2 * time.Second
-	// silentFor is how long the home is asked to wait for a source's own counts.
-	silentFor = 10 * time.Minute
 )
 
 // slice is a wallet's part in that.
@@ -40,11 +38,12 @@ type slice struct {
 
 // silentSource is an earlier edge that has not said what it spent.
 type silentSource struct {
+	edge     session.NodeID
 	epoch    session.Epoch
 	spent    uint64 // in its snapshot
 	reserved uint64 // its part of that
 	since    mono.Time
-	inReach  bool
+	inReach  bool      // it has no more counts, or is handing them in
 	askedAt  mono.Time // of the home, or at first the commit; zero once that has answered
 	question uint32
 }
@@ -60,6 +59,7 @@ func (s *slice) code(c *stateCoder) {
 	s.ceiling.Code(c.Codec)
 	wire.Int(c.Codec, &s.reserved)
 	wire.List(c.Codec, &s.silent, func(q *silentSource, _ *wire.Codec) {
+		wire.Int(c.Codec, &q.edge)
 		wire.Int(c.Codec, &q.epoch)
 		wire.Int(c.Codec, &q.spent)
 		wire.Int(c.Codec, &q.reserved)
@@ -101,7 +101,7 @@ func (b *Beam) SpentOrOpen(i Index) session.Spend {
 }
 
 // leaveSlice follows a commit with no last state, from a source that had that epoch. Below level 6 no home can speak for it.
-func (w *wallet) leaveSlice(host walletHost, source session.Epoch, mayAsk bool) {
+func (w *wallet) leaveSlice(host walletHost, edge session.NodeID, source session.Epoch, mayAsk bool) {
 	s, now := &w.slice, host.clock()
 	ceiling := s.ceiling.Under(w.profile.CreditVersion)
 	if ceiling <= w.spentOrOpen() {
@@ -109,7 +109,7 @@ func (w *wallet) leaveSlice(host walletHost, source session.Epoch, mayAsk bool) 
 	}
 	s.blindAt, s.source = w.spentOrOpen(), source
 	s.reserved += ceiling - s.blindAt
-	q := silentSource{epoch: source, spent: w.spent(), reserved: ceiling - s.blindAt, since: now}
+	q := silentSource{edge: edge, epoch: source, spent: w.spent(), reserved: ceiling - s.blindAt, since: now, inReach: !mayAsk}
 	if mayAsk {
 		q.askedAt = now
 		w.closeBy(host, now.Add(askBillEvery))
@@ -157,13 +157,19 @@ func (w *wallet) account(host walletHost) session.Account {
 	return session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}
 }
 
-// takeSpentBeyond takes the home's answer about a source.
+// takeSpentBeyond takes the home's answer about a source: first the most that it has spent, and then that it has flushed.
 func (w *wallet) takeSpentBeyond(host walletHost, key session.Key, m *radio.CountIs) {
 	s := &w.slice
 	for i := range s.silent {
-		if q := &s.silent[i]; q.askedAt != 0 && q.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+		switch q := &s.silent[i]; {
+		case q.inReach && q.askedAt == 0 || q.question != m.Number || !session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)):
+		case q.askedAt == 0:
+			q.inReach = true
+			w.reserve(host, s.reserved) // the next question comes behind those counts
+			return
+		default:
 			freed := min(q.reserved-min(q.reserved, m.Bytes), s.reserved)
-			q.askedAt, q.reserved = 0, q.reserved-freed
+			q.askedAt, q.question, q.reserved = 0, 0, q.reserved-freed
 			w.reserve(host, s.reserved-freed)
 			return
 		}
@@ -171,9 +177,9 @@ func (w *wallet) takeSpentBeyond(host walletHost, key session.Key, m *radio.Coun
 }
 
 // awaited returns the epoch of the earliest source whose counts may still come, or zero.
-func (s *slice) awaited(now mono.Time) session.Epoch {
+func (s *slice) awaited() session.Epoch {
 	for _, q := range s.silent {
-		if !q.inReach && now.Sub(q.since) < silentFor {
+		if !q.inReach {
 			return q.epoch
 		}
 	}
@@ -213,7 +219,12 @@ func (w *wallet) askForBill(host walletHost) {
 	}
 	final := mark.at.Add(session.PhoneCountTakes)
 	if now >= max(final, mark.askedAt.Add(askBillEvery)) {
-		bill := session.Count{Account: w.account(host), Kind: session.Billed, Receiver: uint64(w.slice.awaited(now))}
+		for i := range w.slice.silent {
+			if q := &w.slice.silent[i]; !q.inReach && q.askedAt == 0 {
+				q.question = host.askHomeFor(session.FlushedAt(w.account(host), q.edge, q.epoch), 0)
+			}
+		}
+		bill := session.Count{Account: w.account(host), Kind: session.Billed, Receiver: uint64(w.slice.awaited())}
 		mark.question, mark.askedAt = host.askHomeFor(bill, now.Sub(final)), now
 	}
 	w.closeBy(host, max(final, mark.askedAt.Add(askBillEvery)))

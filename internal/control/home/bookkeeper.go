@@ -23,6 +23,7 @@ type Bookkeeper struct {
 	barrier    barrierWatch
 	inquiries  map[session.ShardID]inquiry
 	gateways   map[session.NodeID]gatewayInquiry
+	flushes    map[EdgeFlushed]flushInquiry
 	attesters  map[session.ShardID]*attester
 	firstHops  []firstHop // oldest first
 	secondHops secondHops
@@ -33,7 +34,7 @@ type Bookkeeper struct {
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper {
 	return &Bookkeeper{
 		state: s, post: post, attesters: map[session.ShardID]*attester{},
-		inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{},
+		inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{}, flushes: map[EdgeFlushed]flushInquiry{},
 	}
 }
 
@@ -52,6 +53,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 		b.post.Propose(&Beat{}, false)
 	}
 	b.askGatewaysAgain(t)
+	b.askEdges(now, t)
 	b.tendRound(now, t)
 	b.tendBarrier(now, t)
 	b.askToAttest(now, t)

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -17,6 +18,7 @@ import (
 //	until each owner that it was taken from has reckoned   all that it was allowed, since that owner may have carried it on board
 //	for holdMinutes                                        its spend, and what no receiver has vouched for
 //	until every core and gateway node has reckoned         its spend, and the uplink that it left open
+//	until its edges have handed in their counts            its spend, and their last downlink: see unflushed.go
 //	until its counts are no longer taken                   its spend
 //
 // A phone that attaches with its memory says what it has spent and left open, and only that is held.
@@ -48,6 +50,7 @@ type hold struct {
 	guess   uint64 // at the most that it may come to
 	ending  ending
 	silent  []reckoning // see unheard
+	edges   []unflushed
 	minute  uint64
 	beats   uint8
 
@@ -200,6 +203,7 @@ func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
 	if sub.prepaid {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
 		hs.beginNow(h)
+		hs.awaitEdges(h, hs.sessions.Get(h.session), math.MaxUint32)
 		h.guess = sub.allowed()
 		if len(silent) == 0 {
 			h.guess = min(h.guess, hs.knownAndOpen(h))
@@ -245,9 +249,9 @@ func (hs *holds) unconfirmed(h *hold) uint64 {
 // stillOpen returns what a guess falls to once every former owner has been heard.
 func (hs *holds) stillOpen(h *hold) uint64 {
 	if hs.minute > h.minute+holdMinutes {
-		return min(h.guess, hs.unconfirmed(h))
+		return min(h.guess, max(hs.unconfirmed(h), h.withEdges()))
 	}
-	return min(h.guess, hs.knownAndOpen(h))
+	return min(h.guess, max(hs.knownAndOpen(h), h.withEdges()))
 }
 
 // holdOpenBytes follows the counts of a session, which may have ended and left more open than was known then.
@@ -359,12 +363,15 @@ func (hs *holds) beatHold(h *hold) bool {
 func (hs *holds) step(h *hold) {
 	switch {
 	case hs.lapsed(h):
-		h.beats, h.guess, h.spend = holdBeats, 0, 0
+		h.beats, h.guess, h.spend, h.edges = holdBeats, 0, 0, nil
 	case h.wakes != 0:
 		hs.awaitWaking(h)
 	case h.beats < holdBeats-1:
 		h.beats++
 	default:
+		if h.beats < holdBeats {
+			hs.boundEdges(h)
+		}
 		h.beats, h.guess = holdBeats, hs.stillOpen(h)
 	}
 }
@@ -435,5 +442,8 @@ func (h *hold) code(c *wire.Codec) {
 		wire.Int(c, &h.carriedInto)
 		wire.Int(c, &h.ceiling)
 		wire.Int(c, &h.wakes)
+	}
+	if c.Since(6) {
+		wire.List(c, &h.edges, (*unflushed).code)
 	}
 }

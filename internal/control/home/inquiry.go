@@ -94,6 +94,9 @@ func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt se
 	if !b.state.Directory.Holds(receipt.Session) {
 		issuer = nil
 	}
+	if edge, epoch, asks := receipt.AsksOfEdge(); asks {
+		return b.hasFlushed(now, t, EdgeFlushed{session.Ref{ID: receipt.Session, Epoch: epoch}, edge})
+	}
 	if receipt.Kind == session.SpentBeyond {
 		return b.hasAllOfEpoch(now, t, receipt, ago, issuer)
 	}

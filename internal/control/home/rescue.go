@@ -42,6 +42,7 @@ func (mb *mobility) holdRescued(l *liveSession) {
 			h.silent = append(h.silent, reckoning{shard: core})
 		}
 	}
+	hs.awaitEdges(h, l, l.secrets.rescued)
 	mb.books.openBooks()
 	mb.books.tab(l.id).KeepFiguresBelow(l.secrets.rescued)
 	before, repeated := sub.version, h.wakes != 0
@@ -85,11 +86,6 @@ func (mb *mobility) abandonRescue(l *liveSession) {
 
 // takeLastWord gives back what a session's holds keep for the downlink of an epoch, whose edge has now reported all of it.
 func (bk *books) takeLastWord(t *billing.Tab, n session.Count, e session.Epoch) {
-	hs := bk.holds
 	t.NoteUnreported(n, billing.Source{Ownership: billing.Ownership{Epoch: e}})
-	for _, h := range hs.ofSession(t.Session) {
-		if h.beats == holdBeats {
-			hs.revise(h, func() { h.guess = hs.stillOpen(h) })
-		}
-	}
+	bk.holds.stopAwaiting(t.Session, func(u unflushed) bool { return u.epoch == e })
 }

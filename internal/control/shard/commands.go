@@ -55,6 +55,7 @@ var commands = wire.NewUnion(
 	&siblingReceipts{},
 	&serving.ReserveSerials{},
 	&serving.Witness{},
+	&home.EdgeFlushed{},
 )
 
 // apply hands a command to the role that owns its state.
@@ -150,6 +151,8 @@ func (s *Shard) applyToHome(command wire.Coder, unixMs int64) bool {
 		m.home.Feeds.ReckonCores(c)
 	case *home.AllReckoned:
 		m.home.Holds.AllReckoned(c)
+	case *home.EdgeFlushed:
+		m.home.Holds.EdgeFlushed(c)
 	case *home.Retired:
 		m.home.Holds.Retired(c)
 	case *home.SessionRequest:

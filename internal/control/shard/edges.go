@@ -15,7 +15,7 @@ import (
 // edgeMaySay reports whether a message is one that an edge has for a home, or for its own core.
 func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.AskSecret, *peer.AskVector, *peer.AskRoaming:
+	case *peer.AskSecret, *peer.AskVector, *peer.AskRoaming, *peer.Flushed:
 		return s.ground
 	case *peer.AskCoverage, *peer.EdgeAlive, *peer.VoiceAnswer:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()

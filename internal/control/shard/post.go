@@ -59,6 +59,7 @@ var messages = wire.NewUnion(
 	&peer.EdgeSilent{},
 	&peer.VoiceOrder{},
 	&peer.VoiceAnswer{},
+	&peer.Flushed{},
 	&peer.AskProfiles{},
 	&peer.Profiles{},
 )
@@ -147,7 +148,7 @@ func (p *post) ToNode(to session.NodeID, m wire.Coder) {
 		return
 	}
 	switch m.(type) {
-	case *peer.Authenticated, *peer.Secret, *peer.Vector:
+	case *peer.Authenticated, *peer.Secret, *peer.Vector, *peer.AskFlushed:
 		p.toEdge(to, m)
 		return
 	}

@@ -284,6 +284,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.takeText(from, m.Body)
 	case *peer.AskSerials:
 		l.add(&serving.ReserveSerials{AskSerials: *m, Edge: from}, true)
+	case *peer.Flushed:
+		l.books.Flushed(s.now, from, m)
 	case *peer.AskVector:
 		s.askedForVector(from, m)
 	case *peer.AskSecret:

@@ -218,6 +218,15 @@ func (w *World) ServeRoamers(desk shard.RoamingDesk) {
 	}
 }
 
+// Revise gives every node another revision of the file.
+func (w *World) Revise(file federation.File) {
+	t, err := federation.New(file)
+	w.check(err)
+	for _, node := range w.nodes {
+		node.SetTopology(t)
+	}
+}
+
 // UnixMs returns what every wall clock reads.
 func (w *World) UnixMs() int64 { return 1_800_000_000_000 + w.elapsed.Milliseconds() }
 

@@ -132,6 +132,7 @@ type Proxy struct {
 	meshApart     bool
 
 	awaitingVerdicts map[attempt]*ue
+	closing          map[session.ID][]*ue // by the session that each had
 }
 
 // Witness is shown all that the UEs' phones see, for a checker. It may not call the Proxy.
@@ -143,6 +144,7 @@ type Witness interface {
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
+	p.closing = map[session.ID][]*ue{}
 	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})
@@ -289,6 +291,11 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 
 func (p *Proxy) remove(u *ue) {
 	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
+	if others := slices.DeleteFunc(p.closing[u.session], func(other *ue) bool { return other == u }); len(others) > 0 {
+		p.closing[u.session] = others
+	} else {
+		delete(p.closing, u.session)
+	}
 	p.wipe(u.id.serial())
 	u.journalFrom = noReader
 	p.beam.Remove(u.id.index())
@@ -424,6 +431,8 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.restoreDormant(m.Session)
 			p.events.add(Event{Kind: Sought, Session: m.Session})
 		}
+	case *peer.AskFlushed:
+		p.flushAsked(from, m)
 	case *peer.VoiceOrder:
 		p.voiceOrdered(from, m)
 	case *peer.Secret:

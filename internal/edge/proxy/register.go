@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/network/mesh"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -148,6 +149,9 @@ func (p *Proxy) letGo(u *ue, cause session.Cause) {
 }
 
 func (p *Proxy) close(u *ue) {
+	if u.session != 0 && !slices.Contains(p.closing[u.session], u) {
+		p.closing[u.session] = append(p.closing[u.session], u)
+	}
 	u.phase, u.closeBy = closing, p.now.Add(closePatience)
 	p.keepOwn(u)
 	p.endStandby(u)
@@ -157,7 +161,9 @@ func (p *Proxy) close(u *ue) {
 // tendClosing removes a UE whose phone has no more to do. It waits for its counts, and for its session's end, for as long as the home would take them.
 func (p *Proxy) tendClosing(u *ue) {
 	i, giveUpAt := u.id.index(), u.closeBy
-	if p.beam.Unsaved(i) || p.beam.OwesGoodbye(i) {
+	if p.beam.Unsaved(i) {
+		giveUpAt = giveUpAt.Add(countsLast)
+	} else if p.beam.OwesGoodbye(i) {
 		giveUpAt = giveUpAt.Add(session.AddressLifetime)
 	}
 	switch {
@@ -170,6 +176,24 @@ func (p *Proxy) tendClosing(u *ue) {
 			p.figures[countsAbandoned]++
 		}
 		p.remove(u)
+	}
+}
+
+// flushAsked answers a home that holds credit for what this edge may have sent a UE.
+func (p *Proxy) flushAsked(from session.NodeID, m *peer.AskFlushed) {
+	if p.Restoring() || !p.topology.MayHold(from.Shard(), m.ID) {
+		return
+	}
+	switch u := p.withSession(m.ID); {
+	case u == nil || u.phase == incoming || u.phase == committing || p.beam.Standing(u.id.index()).Epoch > m.Epoch:
+	case u.phase == resident:
+		p.checkWithHome(u)
+		return
+	default:
+		return
+	}
+	if !slices.ContainsFunc(p.closing[m.ID], func(u *ue) bool { return p.beam.Unsaved(u.id.index()) }) {
+		p.mesh.Send(p.now, from, mesh.Bulk, peer.EdgeMessage(&peer.Flushed{Ref: m.Ref}))
 	}
 }
 

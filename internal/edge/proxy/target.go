@@ -220,7 +220,7 @@ func (p *Proxy) awaitLastState(u *ue) {
 func (p *Proxy) commit(u *ue) {
 	a := u.arrival
 	u.phase, u.deadline = resident, 0
-	whole := p.beam.Commit(p.now, u.id.index(), a.last)
+	whole := p.beam.Commit(p.now, u.id.index(), a.source, a.last)
 	p.noteLateArrival(u)
 	p.awaitVerdict(u)
 	p.figures[handoversIn]++

@@ -37,6 +37,8 @@ const (
 	// A closing UE is looked at every closeEvery, for closePatience if all its counts are saved.
 	closeEvery    = time.Second
 	closePatience = 10 * time.Second
+	// countsLast is how long a home takes the counts of a session that has ended, at the least.
+	countsLast = 7 * 24 * time.Hour
 	// warmEvery is well within the ten minutes for which the mesh keeps an unused link.
 	warmEvery = time.Minute
 	// timersPerFlush bounds the timers that one Flush runs, so that voice never waits long behind them.

@@ -75,6 +75,17 @@ func (n Count) IsLastWord() (Epoch, bool) {
 	return e, n == LastWord(n.Account, e)
 }
 
+// FlushedAt returns the question whether an edge has handed in its counts of an epoch. It is from level 6, and travels as a SpentBeyond.
+func FlushedAt(a Account, edge NodeID, e Epoch) Count {
+	return Count{Account: a, Kind: SpentBeyond, Receiver: uint64(edge)<<32 | uint64(e)}
+}
+
+// AsksOfEdge reports whether a question is from FlushedAt.
+func (n Count) AsksOfEdge() (NodeID, Epoch, bool) {
+	edge := NodeID(n.Receiver >> 32)
+	return edge, Epoch(n.Receiver), n.Kind == SpentBeyond && edge != 0
+}
+
 // Overdue returns the count by which a replica tells a sender's home that its phone may have taken so many more bytes of a receipt, and
 // has not reported. It is from level 6. It travels as a Receipt, under a version that no account has.
 func (n Count) Overdue(bytes uint64) Count {

@@ -1,6 +1,9 @@
 package peer
 
-import "baton/internal/base/wire"
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
 
 // Reckon is a home's request for all the counts that a core or a gateway node has so far. A core gets it in its feed.
 type Reckon struct {
@@ -19,3 +22,9 @@ type Reckoned struct{ Number uint64 }
 
 // Code implements wire.Coder.
 func (m *Reckoned) Code(c *wire.Codec) { wire.Int(c, &m.Number) }
+
+// AskFlushed asks an edge whether it has handed in all its counts of a session, up to an epoch that has ended. Only its home does.
+type AskFlushed struct{ session.Ref }
+
+// Flushed says that it has, or has lost them. Until then the edge does not answer.
+type Flushed struct{ session.Ref }

@@ -67,6 +67,32 @@ func (t *Tab) UnreportedBetween(from, before session.Epoch) bool {
 	})
 }
 
+// UnreportedUnder returns the most downlink that the phone may have taken under one epoch, and that no report covers. A nil Tab has none.
+func (t *Tab) UnreportedUnder(e session.Epoch) uint64 {
+	if t == nil {
+		return 0
+	}
+	bytes := t.unreported.under(e, FewMissed)
+	if t.kept != nil {
+		bytes = max(bytes, t.kept.downlink.under(e, anyMissed))
+	}
+	return bytes
+}
+
+// ReservedFor returns how much of an earlier epoch's last downlink the phone may have been keeping a slice for. Its reports call that
+// open. A nil Tab has none.
+func (t *Tab) ReservedFor(e session.Epoch) uint64 {
+	if t == nil || t.unreported == nil || e >= t.unreported.since {
+		return 0
+	}
+	i, found := t.findEpoch(e)
+	if !found {
+		return 0
+	}
+	_, kept := t.KeptFigures()
+	return min(t.epochs[i].downlink.sum(0, anyMissed), max(t.Unconfirmed(FewMissed), kept))
+}
+
 func (s *epochSpend) code(c *wire.Codec) {
 	wire.Int(c, &s.epoch)
 	wire.Int(c, &s.spent)

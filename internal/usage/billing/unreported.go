@@ -173,6 +173,16 @@ func (u *unreported) sum(bits uint64, missed Missed) uint64 {
 	return sum
 }
 
+// under is sum for the figures of one epoch.
+func (u *unreported) under(e session.Epoch, missed Missed) (sum uint64) {
+	for i := 0; u != nil && i < len(u.figures) && !u.concluded(e); i++ {
+		if _, bytes := session.SplitUnreported(u.figures[i].value); u.figures[i].epoch == e && !u.overtaken(u.figures[i], missed) {
+			sum += bytes
+		}
+	}
+	return sum
+}
+
 func (u *unreported) code(c *wire.Codec) {
 	wire.Int(c, &u.since)
 	wire.List(c, &u.figures, func(f *figure, c *wire.Codec) {
