@@ -57,7 +57,7 @@ Writing the test for each way of leaving found two more faults. A slice was free
 
 The answer only lifts a floor, and frees nothing sooner than before. An edge may have forwarded some packets of its epoch to another, so its word does not cover all of its core's figure.
 
-**By the code,** a hold knows the edges of only the last three secrets. So a slice is still freed with its session if the UE has been handed over again since, and the session ends before the first edge is heard.
+A home knows the edges of only a session's last three secrets. So a slice's first question now logs its source, for a hold that may come many handovers later.
 
 ## 999: what is left, and what would fix it
 

@@ -46,6 +46,7 @@ type rig struct {
 	a, b        *site
 	sites       []*site
 	a1, a2, b1  *cell
+	c1          *cell // in a rig of three edges
 	cells       map[netip.Addr]*cell
 	phones      []*phone
 	onN3        map[string]mono.Time // the downlink packets that edges have sent, and when
@@ -107,6 +108,16 @@ func newRigOf(t testing.TB, file federation.File, c *capture) *rig {
 	r.a1, r.a2, r.b1 = r.listedCell(r.a, 0), r.listedCell(r.a, 1), r.listedCell(r.b, 0)
 	r.wait(2 * second)
 	r.require(r.a1.Ready && r.a2.Ready && r.b1.Ready, "the gNBs are not set up")
+	return r
+}
+
+// newRigOfThree adds an edge in front of the ground core.
+func newRigOfThree(t *testing.T) *rig {
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	third := federationtest.AddEdge(&file, federationtest.Ground.Core(), 4)
+	r := newRigOf(t, file, nil)
+	r.c1 = r.listedCell(r.newSite(third), 0)
+	r.wait(second)
 	return r
 }
 

@@ -83,7 +83,7 @@ func (r *rig) sendDownFast(p *phone, packets int) {
 // cutOffInADownload returns a prepaid UE whose source edge has been cut off, from its own core too, with downlink that it has not reported.
 func cutOffInADownload(t *testing.T, balance uint64) (*rig, *phone) {
 	untilCommanded := func(terms admin.Subscriber, most int) (r *rig, p *phone, packets int) {
-		r = newRig(t, federation.Access{}, nil)
+		r = newRigOfThree(t)
 		p = r.switchOn(r.provisioned(1, terms)[0], r.a1)
 		r.ping(p)
 		r.sendDownFast(p, 1000)
@@ -202,6 +202,17 @@ func TestAUESpendsNoCreditTwiceHoweverLongItsOldEdgeIsCutOff(t *testing.T) {
 		"in a handover": {func(t *testing.T) (*rig, *phone) { return cutOffInADownload(t, balance) }, 65 * time.Minute},
 		"in a handover, and the session ends": {func(t *testing.T) (*rig, *phone) {
 			r, p := cutOffInADownload(t, balance)
+			p.Deregister(false)
+			r.wait(second)
+			restart(r, p)
+			return r, p
+		}, time.Minute},
+		"in a handover, and the session ends after five more": {func(t *testing.T) (*rig, *phone) {
+			r, p := cutOffInADownload(t, balance)
+			for i := range 5 {
+				r.handOver(p, []*cell{r.c1, r.b1}[i%2])
+				r.trickle(p, 3*second)
+			}
 			p.Deregister(false)
 			r.wait(second)
 			restart(r, p)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
@@ -141,16 +140,12 @@ func TestAVerdictOutlivesARestartOfEitherEdge(t *testing.T) {
 func TestAnOverdueVerdictCountsWhateverHasHappenedMeanwhile(t *testing.T) {
 	for name, meanwhile := range map[string]func(r *rig, p *phone){
 		"the UE goes on to a third edge": func(r *rig, p *phone) {
-			r.handOver(p, r.cells[r.Topology.EdgeOf(r.Topology.Edges()[2]).GNBs[0].Address])
+			r.handOver(p, r.c1)
 		},
 		"the target restarts": func(r *rig, _ *phone) { r.b.takeOver(10 * ms) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			file := rigFile(1, federation.Access{}, federationtest.Other.Core())
-			third := federationtest.AddEdge(&file, federationtest.Ground.Core(), 4)
-			r := newRigOf(t, file, nil)
-			r.listedCell(r.newSite(third), 0)
-			r.wait(second)
+			r := newRigOfThree(t)
 			p := r.handedOverBeforeAnAnswer(admin.Subscriber{})
 			r.cutOff(r.a.id)
 			r.trickle(p, 3*second)

@@ -26,6 +26,7 @@ type secrets struct {
 	rescuer session.NodeID
 	rescued session.Epoch
 	givenTo [givenKept]given
+	silent []unflushed // the sources that it has kept a slice for: see unflushed.go
 }
 
 // given says which edge has an epoch's secret.
@@ -61,6 +62,9 @@ func (k *secrets) code(c *wire.Codec) {
 		wire.Int(c, &k.givenTo[i].epoch)
 		wire.Int(c, &k.givenTo[i].edge)
 		wire.Int(c, &k.givenTo[i].serial)
+	}
+	if c.Since(6) {
+		wire.List(c, &k.silent, (*unflushed).code)
 	}
 }
 

@@ -27,6 +27,9 @@ func (bk *books) noteEpoch(row Row, c *peer.Counts) {
 func (b *Bookkeeper) hasAllOfEpoch(now mono.Time, t *federation.Topology, n session.Count, ago time.Duration, issuer []session.ShardID) bool {
 	s, e := b.state, session.Epoch(n.Receiver)
 	l, tab := s.sessions.Get(n.Session), s.tabs.Peek(n.Session)
+	if _, isNews := l.silentSource(e); isNews && s.AtLevel(level.V6) {
+		b.post.Propose(&SourceSilent{session.Ref{ID: n.Session, Epoch: e}}, false)
+	}
 	i := l.placeOfEpoch(session.EpochBits(e))
 	if !s.AtLevel(level.V6) || tab == nil || !tab.RemembersEpoch(e) || i < 0 || i == len(l.formerShards) {
 		return false

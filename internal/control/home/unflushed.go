@@ -20,6 +20,8 @@ import (
 const (
 	// flushesPerBeat bounds the questions to one edge, which may be away for long.
 	flushesPerBeat = 256
+	// silentKept is how many silent sources a session remembers.
+	silentKept = 16
 	// flushAwaitedFor outlasts the time between two of a slice's questions.
 	flushAwaitedFor = 10 * time.Second
 )
@@ -37,15 +39,49 @@ func (u *unflushed) code(c *wire.Codec) {
 	wire.Int(c, &u.bytes)
 }
 
+// SourceSilent records that a session keeps a slice for an epoch's edge. A hold must know that edge, however often the UE moves on.
+type SourceSilent struct{ session.Ref }
+
+// silentSource returns the edge of such an epoch, unless that is recorded or forgotten. l may be nil.
+func (l *liveSession) silentSource(e session.Epoch) (_ unflushed, isNews bool) {
+	if l == nil || l.secrets == nil || e == 0 || hasEpoch(l.secrets.silent, e) {
+		return unflushed{}, false
+	}
+	for _, g := range l.secrets.givenTo {
+		if g.epoch == e {
+			return unflushed{edge: g.edge, epoch: e}, true
+		}
+	}
+	return unflushed{}, false
+}
+
+func hasEpoch(list []unflushed, e session.Epoch) bool {
+	return slices.ContainsFunc(list, func(u unflushed) bool { return u.epoch == e })
+}
+
+// SourceSilent applies the command.
+func (hs *holds) SourceSilent(m *SourceSilent) {
+	l := hs.sessions.Get(m.ID)
+	if u, isNews := l.silentSource(m.Epoch); isNews {
+		l.secrets.silent = append(l.secrets.silent[max(len(l.secrets.silent)+1-silentKept, 0):], u)
+	}
+}
+
 // awaitEdges has a hold wait for the edges of a session's epochs below one. l may be nil.
 func (hs *holds) awaitEdges(h *hold, l *liveSession, below session.Epoch) {
 	if l == nil || l.secrets == nil || !hs.AtLevel(level.V6) {
 		return
 	}
-	for _, g := range l.secrets.givenTo {
-		if g.epoch != 0 && g.epoch < below && !slices.ContainsFunc(h.edges, func(u unflushed) bool { return u.epoch == g.epoch }) {
-			h.edges = append(h.edges, unflushed{edge: g.edge, epoch: g.epoch})
+	await := func(edge session.NodeID, e session.Epoch) {
+		if e != 0 && e < below && !hasEpoch(h.edges, e) {
+			h.edges = append(h.edges, unflushed{edge: edge, epoch: e})
 		}
+	}
+	for _, g := range l.secrets.givenTo {
+		await(g.edge, g.epoch)
+	}
+	for _, u := range l.secrets.silent {
+		await(u.edge, u.epoch)
 	}
 }
 

@@ -56,6 +56,7 @@ var commands = wire.NewUnion(
 	&serving.ReserveSerials{},
 	&serving.Witness{},
 	&home.EdgeFlushed{},
+	&home.SourceSilent{},
 )
 
 // apply hands a command to the role that owns its state.
@@ -153,6 +154,8 @@ func (s *Shard) applyToHome(command wire.Coder, unixMs int64) bool {
 		m.home.Holds.AllReckoned(c)
 	case *home.EdgeFlushed:
 		m.home.Holds.EdgeFlushed(c)
+	case *home.SourceSilent:
+		m.home.Holds.SourceSilent(c)
 	case *home.Retired:
 		m.home.Holds.Retired(c)
 	case *home.SessionRequest:

@@ -85,12 +85,15 @@ func (t *Tab) ReservedFor(e session.Epoch) uint64 {
 	if t == nil || t.unreported == nil || e >= t.unreported.since {
 		return 0
 	}
-	i, found := t.findEpoch(e)
-	if !found {
+	_, open := t.KeptFigures()
+	open = max(open, t.Unconfirmed(FewMissed))
+	switch i, found := t.findEpoch(e); {
+	case found:
+		return min(open, t.epochs[i].downlink.sum(0, anyMissed))
+	case t.RemembersEpoch(e):
 		return 0
 	}
-	_, kept := t.KeptFigures()
-	return min(t.epochs[i].downlink.sum(0, anyMissed), max(t.Unconfirmed(FewMissed), kept))
+	return open
 }
 
 func (s *epochSpend) code(c *wire.Codec) {
