@@ -78,3 +78,18 @@ Whoever builds the takeover needs four rules that neither the plan nor the model
 - **Who numbers a pairing.** A witness goes by the highest number, which the model takes from one counter. Two members that have both lost their memory would begin again below it. The same log entry can give the base.
 - **A kill in mid-turn.** A turn is one step here. Records in shared memory can be half changed, so a process must go on from its last whole turn.
 - **How late is too late.** A deposed member may send its last turn at any time. SCTP drops a repeat, but a G-PDU may by then name a TEID that the gNB has given to another UE, and an ARP takes the address back.
+
+## Later changes that accept more
+
+These were read, and not run.
+
+| commit | verdict |
+|---|---|
+| 7fc56981 | Right. The deleted test demanded a commit, and the promise is the bar's, which has its own test now. The 23 s bound stays. |
+| 8473d806 | Right for the share: 1 s in 10 with no wait is the old first stage, and the new test holds each later one from both sides. But no unit test now shows that a loop which is far behind reaches fresh packets. Only the lab's starved runs do. |
+| 04cbce1b | Stricter. A registration must now succeed at once, and a restore must end all three. |
+| 0162aa5c | Right. The role gains one route that only reads, and `security.md` says so. |
+| e398f32b | Right, since the verdict's rules stand. If most machines lose much time alike, none is refused, and only the monitor shows it. |
+| 2f00535a | Right. The old test's quota is now among those that must bill exactly. The new limit has bounds on both sides. |
+| be67d558 | The rig excuses less than it did. The 45 ms in the limits is new, and is held by every seed of the pair's test. The lab's checkers do not allow it, so a double fault there would fail a run. |
+| 57df54bb | Stricter: the credit must now stay held after 11 minutes, and come back on return or retirement. |
