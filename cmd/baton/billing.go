@@ -195,7 +195,7 @@ func billingShowCommand(dir *string) *cobra.Command {
 			if err := c.Follow(cmd.Context()); err != nil {
 				return err
 			}
-			var records, up, down uint64
+			var records, up, down, ims uint64
 			units := map[session.UsageKind]uint64{}
 			// Every home is read: a deleted subscriber has none, and may still have records.
 			var adding sync.Mutex
@@ -207,6 +207,9 @@ func billingShowCommand(dir *string) *cobra.Command {
 						if u := &page.Records[i].Usage; u.IMSI == imsi {
 							records, up, down = records+1, up+u.UplinkBytes, down+u.DownlinkBytes
 							units[u.Kind] += uint64(u.Units)
+							if u.Kind == session.UsageIMS {
+								ims += u.UplinkBytes + u.DownlinkBytes
+							}
 						}
 					}
 					return nil
@@ -224,6 +227,7 @@ func billingShowCommand(dir *string) *cobra.Command {
 			t.row("records", count(records))
 			t.row("uplink bytes", count(up))
 			t.row("downlink bytes", count(down))
+			t.row("of those, IMS", count(ims))
 			t.row("call seconds", count(units[session.UsageCall]))
 			t.row("events", count(units[session.UsageEvent]))
 			t.row("SMS sent", count(units[session.UsageText]))

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -22,11 +23,11 @@ import (
 // rtpPort is that of all a rig's packets.
 const rtpPort = 40000
 
-// grantRig has a P-CSCF that speaks Rx, and relays media.
+// grantRig has a P-CSCF that speaks Rx, and a media relay.
 type grantRig struct {
 	*rig
 	orders     uint32
-	markedUp   int // packets that have reached the P-CSCF
+	markedUp   int // packets that have reached the relay
 	markedDown int // and a gNB
 	onFlow     int // of the latter
 }
@@ -69,14 +70,14 @@ func (r *grantRig) word(call uint64, port uint16) session.VoiceGrant {
 	r.orders++
 	g := session.VoiceGrant{Call: call, Author: 1, Number: r.orders}
 	if port != 0 {
-		g.Media = session.Media{Network: session.IMS, Far: session.AddressOf(pcscf), FarPort: port, Port: port}
+		g.Media = session.Media{Network: session.IMS, Far: session.AddressOf(relay), FarPort: port, Port: port}
 	}
 	return g
 }
 
 func (r *grantRig) order(p *phone, g session.VoiceGrant, want peer.VoiceOutcome) {
 	r.Helper()
-	allocated, _ := r.Topology.Allocated(session.AddressOf(p.Address))
+	allocated, _ := r.Topology.Allocated(session.AddressOf(cmp.Or(p.Address, p.IMS.Address)))
 	got := r.OrderVoice(allocated, g)
 	r.require(got == want, "the order %+v has the outcome %d, not %d", g, got, want)
 }
@@ -91,8 +92,8 @@ func (r *grantRig) speak(p *phone, d time.Duration, marked, asVoice bool, meanwh
 	frame = func() {
 		if r.Now() < until {
 			frames++
-			r.up(p, way{&p.IMS, pcscf}, marked)
-			r.down(p, way{&p.IMS, pcscf}, marked)
+			r.up(p, way{&p.IMS, relay}, marked)
+			r.down(p, way{&p.IMS, relay}, marked)
 			r.After(20*ms, frame)
 		}
 	}
@@ -113,7 +114,7 @@ func (r *grantRig) requireFilters(p *phone, ports ...uint16) {
 	r.Helper()
 	var want []netip.AddrPort
 	for _, port := range ports {
-		want = append(want, netip.AddrPortFrom(pcscf, port))
+		want = append(want, netip.AddrPortFrom(relay, port))
 	}
 	r.require(p.IMS.HasVoiceFlow && slices.Equal(p.IMS.VoiceTo, want), "its IMS session is %+v", p.IMS)
 }
@@ -149,7 +150,7 @@ func TestOnlyAGrantMakesACall(t *testing.T) {
 	r.requireNoLeak()
 
 	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60")
-	for _, want := range []string{"Remote port range", "Modify existing QoS rule and replace", pcscf.String()} {
+	for _, want := range []string{"Remote port range", "Modify existing QoS rule and replace", relay.String()} {
 		r.require(strings.Contains(strings.ToLower(shown), strings.ToLower(want)), "tshark saw no %q", want)
 	}
 }
@@ -243,8 +244,8 @@ func TestACallGoesAheadAtAGNBThatNeverAnswersForItsFlow(t *testing.T) {
 	r.order(p, r.word(1, rtpPort), peer.VoiceDone)
 	r.require(r.Now().Sub(began) < second, "the answer took %v", r.Now().Sub(began))
 	r.wait(100 * ms)
-	r.up(p, way{&p.IMS, pcscf}, false)
-	r.down(p, way{&p.IMS, pcscf}, false)
+	r.up(p, way{&p.IMS, relay}, false)
+	r.down(p, way{&p.IMS, relay}, false)
 	r.wait(100 * ms)
 	r.require(r.markedUp == 1 && r.markedDown == 1 && r.onFlow == 0, "%d frames went up as voice, %d came down so, and %d on the flow", r.markedUp, r.markedDown, r.onFlow)
 }
@@ -268,7 +269,7 @@ func TestAPlanWithNoDataCarriesTheIMSsSignallingAndLittleElse(t *testing.T) {
 	r.require(r.signals(p, way{&p.IMS, pcscf}) == 2 && r.signals(p, way{&p.PDUSession, pcscf}) == 0, "it is %v", p)
 	before := len(p.up.heard)
 	for range 1000 {
-		r.up(p, way{&p.IMS, pcscf}, false)
+		r.up(p, way{&p.IMS, relay}, false)
 		r.wait(2 * ms)
 	}
 	const mostPackets = 3 * 32_000 / 8 / 88

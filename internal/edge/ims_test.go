@@ -22,10 +22,12 @@ import (
 
 var (
 	pcscf  = netip.MustParseAddr("198.51.100.60")
+	relay  = netip.MustParseAddr("198.51.100.61")
 	centre = netip.MustParseAddr("198.51.100.112")
 
 	withIMS = federation.Access{IMS: federation.IMS{
-		PCSCF: []netip.Addr{pcscf, centre}, Addresses: new(netip.MustParsePrefix("172.16.0.0/14")), EmergencyAddresses: new(netip.MustParsePrefix("172.20.0.0/14")),
+		PCSCF: []netip.Addr{pcscf, centre}, Hosts: []netip.Prefix{netip.PrefixFrom(relay, 32)},
+		Addresses: new(netip.MustParsePrefix("172.16.0.0/14")), EmergencyAddresses: new(netip.MustParsePrefix("172.20.0.0/14")),
 	}}
 )
 
@@ -55,9 +57,9 @@ type way struct {
 // ways returns its data and IMS sessions, and its emergency session if it has dialled.
 func (p *phone) ways() []way {
 	if p.Data.Address.IsValid() {
-		return []way{{&p.Data, farEnd}, {&p.IMS, pcscf}, {&p.PDUSession, centre}}
+		return []way{{&p.Data, farEnd}, {&p.IMS, relay}, {&p.PDUSession, centre}}
 	}
-	return []way{{&p.PDUSession, farEnd}, {&p.IMS, pcscf}}
+	return []way{{&p.PDUSession, farEnd}, {&p.IMS, relay}}
 }
 
 // handset returns a UE that has a data session and an IMS session.

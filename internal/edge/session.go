@@ -36,10 +36,10 @@ func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatu
 	return ours
 }
 
-// whyNotServed returns the 5GSM cause for which the core would carry none of a UE's packets, or zero.
-func (e *Edge) whyNotServed(u *ue) uint8 {
+// whyNotServed returns the 5GSM cause for which the core would carry none of a UE's packets on a network, or zero.
+func (e *Edge) whyNotServed(u *ue, n session.Network) uint8 {
 	switch {
-	case u.service.FreeDestinations || e.topology.HasEmergency():
+	case u.service.FreeDestinations || e.topology.HasEmergency() || n == session.IMS && u.service.Voice:
 	case !u.service.Voice && !u.service.Data:
 		return ie.Cause5GSM_OperatorDeterminedBarring
 	case u.noCredit:
@@ -312,8 +312,8 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_UnknownPDUSessType
 	case m.SSCMode != nil && !emergency && m.SSCMode.Mode%3 != ie.SSCMODE1: // 4 to 6 stand for 1 to 3 (TS 24.501 9.11.4.16)
 		return ie.Cause5GSM_NotSupportedSSCMode
-	case e.whyNotServed(u) != 0:
-		return e.whyNotServed(u)
+	case e.whyNotServed(u, network) != 0:
+		return e.whyNotServed(u, network)
 	case u.sessions[network].exists() && u.sessions[network].id != n2.SessionID(m.PDUSessId) && !emergency:
 		return ie.Cause5GSM_InsufRsrc
 	}
@@ -327,7 +327,7 @@ func (e *Edge) refusalOf(u *ue, cause uint8) session.Cause {
 		return session.CauseBarred
 	case cause == ie.Cause5GSM_OperatorDeterminedBarring:
 		return session.CauseNoService
-	case cause == ie.Cause5GSM_InsufRsrc && e.whyNotServed(u) == cause:
+	case cause == ie.Cause5GSM_InsufRsrc && e.whyNotServed(u, session.Internet) == cause:
 		return session.CauseNoCredit
 	case cause == ie.Cause5GSM_MissingOrUnknownDNN:
 		return session.CauseUnknownDNN
@@ -346,8 +346,8 @@ func (n *network) isDNN(asked, name string) bool {
 func (e *Edge) releaseDue(u *ue) (session.Network, uint8) {
 	for n := range u.sessions.existing().All() {
 		switch {
-		case e.whyNotServed(u) != 0:
-			return n, e.whyNotServed(u)
+		case e.whyNotServed(u, n) != 0:
+			return n, e.whyNotServed(u, n)
 		case e.isOutdated(u, n):
 			return n, ie.Cause5GSM_ReactivationReq
 		case u.conn.notAdmitted.Has(n) && u.conn.tunnels[n].teid == 0:

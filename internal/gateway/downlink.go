@@ -54,6 +54,9 @@ func (g *Gateway) sendDown(now mono.Time, ip session.Packet) {
 	var f frame.Frame
 	f.Kind, f.Origin.ID, f.Packet.Bytes = frame.Inbound, p.origin, g.packed[:]
 	to.Stamp(now, &f.Packet, p.classifier.Class(now, ip), ip)
+	if g.links.Topology.IsSignalling(ip.Tagged(), ip.Voice(), ip.Source()) {
+		exemption = session.Signalling
+	}
 	f.Packet.SetExemption(exemption)
 	owed := p.owed
 	if f.Packet.Class == frame.Voice {

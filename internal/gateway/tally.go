@@ -27,6 +27,16 @@ type tally struct {
 	roseAt     mono.Time       // when it began to wait
 	lastAt     mono.Time       // when it last rose
 	steps      *steps          // nil unless it has risen during a long wait
+	ims        *tally          // nil until an IMS session has sent something
+}
+
+// imsPart returns the count of the tally's bytes that are of an IMS session. It goes home as any other does.
+func (t *tally) imsPart() *tally {
+	if t.ims == nil {
+		t.ims = &tally{Ack: frame.Ack{By: t.By, Credit: t.Credit | session.IMSPart}, session: t.session}
+	}
+	t.ims.epoch = t.epoch
+	return t.ims
 }
 
 // uplink returns a value of the tally as a batch has it, which goes to that home from that incarnation.

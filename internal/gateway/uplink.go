@@ -122,5 +122,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, came arrival)
 		ip.Unmark()
 	}
 	g.links.Topology.Leave(ip, network)
-	g.write(now, ip, &outcome{p: p, tally: t, arrivedAt: came.at, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
+	g.write(now, ip, &outcome{p: p, tally: t, arrivedAt: came.at, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt(), ims: network == session.IMS})
 }

@@ -17,6 +17,7 @@ type outcome struct {
 	epoch     session.Epoch
 	bytes     uint16 // zero for a Close
 	voice     bool
+	ims       bool
 	exempt    bool        // it adds nothing to the count, and is acknowledged only to show that this node lives
 	leg       session.Leg // of a Close
 	sent      uint64      // the same
@@ -98,6 +99,9 @@ func (g *Gateway) conclude(o *outcome) {
 		return
 	}
 	t.epoch = max(t.epoch, o.epoch)
+	if !o.exempt && o.ims {
+		g.counts.raise(g.links.Now, t.imsPart(), uint64(o.bytes))
+	}
 	if !o.exempt {
 		g.counts.raise(g.links.Now, t, uint64(o.bytes))
 		g.mirror.counted(o.arrivedAt)

@@ -133,7 +133,7 @@ func (p *phone) appendBooks(w words) words {
 	if p.flows == nil {
 		return w
 	}
-	w = w.withSaved(p.flows.received).withSaved(p.flows.sentToPhones)
+	w = p.appendSavedIMS(w.withSaved(p.flows.received).withSaved(p.flows.sentToPhones))
 	for s := range p.flows.sources.all {
 		if s.TakenAt < p.relayed.at {
 			continue

@@ -151,6 +151,9 @@ func (f *flows) code(c *stateCoder) {
 	f.uplink.Code(&c.Coder)
 	f.recent.code(c)
 	f.spoke.Code(c.Codec)
+	if wire.Optional(c.Codec, &f.ims) {
+		f.ims.code(c)
+	}
 	if wire.Optional(c.Codec, &f.exempt) {
 		f.exempt.code(c)
 	}

@@ -31,8 +31,11 @@ type exempt struct {
 	namedUnder   session.Epoch
 }
 
-// code keeps only when the phone last used the emergency service. Its rates begin anew, as the next core's do.
-func (x *exempt) code(c *stateCoder) { c.Time(&x.locatedAt) }
+// code keeps when the phone last used the emergency service, and its free signalling. The other rates begin anew, as the next core's do.
+func (x *exempt) code(c *stateCoder) {
+	c.Time(&x.locatedAt)
+	c.Time((*mono.Time)(&x.rates[session.Signalling-1]))
+}
 
 // codeCentre ends a relayed phone's state, where level 4 has nothing.
 func (p *phone) codeCentre(c *stateCoder) {
@@ -70,6 +73,17 @@ func (p *phone) exemptionOf(far session.Address) session.Exemption {
 		return e
 	}
 	return session.Charged
+}
+
+// signalsFree reports whether a packet is signalling, and the phone may send more of that for nothing.
+func (p *phone) signalsFree(ip session.Packet) bool {
+	granted := p.wallet.profile.Grants(session.Signalling) && !p.cfg.ForEmergency
+	return granted && p.cfg.Topology.IsSignalling(ip.Tagged(), ip.Voice(), ip.Destination()) && p.active().exemptState().rates.HasFreeSignalling(p.now)
+}
+
+// takesFree reports whether a packet of the downlink costs the phone nothing.
+func (p *phone) takesFree(packet *frame.Packet) bool {
+	return packet.Exemption() == session.Signalling && p.wallet.profile.Grants(session.Signalling) || p.exemptionOf(packet.Source) != session.Charged
 }
 
 // maySendExempt is maySend for a packet that costs nothing.

@@ -185,7 +185,7 @@ func (sf *strangerFilter) answerHost(host filterHost, sender flow.Sender) {
 }
 
 func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, packet *frame.Packet, ip session.Packet) welcome {
-	if host.exemptionOf(packet.Source) != session.Charged {
+	if host.takesFree(packet) {
 		return takenExempt
 	}
 	h := &sf.hosts

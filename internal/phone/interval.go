@@ -147,7 +147,7 @@ func (p *phone) hasSettledUplink() bool {
 	if o == nil || o.flow != iv.flow || o.doubt > 0 || o.unanswered >= patience {
 		return false
 	}
-	iv.rating, iv.firstAcked, iv.keepsUp = o.account.Credit, o.receipt.reading(), p.wallet.profile.Prepaid || iv.flow.To.Phone()
+	iv.rating, iv.firstAcked, iv.keepsUp = o.account.Credit, o.receipt.reading(), p.wallet.profile.Prepaid || iv.flow.To.Phone() || iv.tagged
 	if iv.flow.To.Phone() {
 		iv.gateway = 0
 		return f.sentToPhones != nil && f.sentToPhones.Same(p.sentToPhonesCount())
@@ -173,6 +173,13 @@ func (p *phone) countTally() {
 	if t.framesUp > 0 {
 		p.payFor(iv.flow, frame.Voice, int(t.bytesUp)) // it fits the interval's room
 		p.noteSent(frame.Voice, int(t.framesUp))
+	}
+	lastAt := max(p.flows.voiceAt, p.flows.voiceTakenAt)
+	if iv.tagged && t.framesUp > 0 {
+		p.countIMS(imsUplinkTo(iv.flow.To), frame.Voice, int(t.bytesUp), lastAt)
+	}
+	if iv.tagged && t.framesDown > 0 {
+		p.countIMS(session.IMSReceived, frame.Voice, int(t.bytesDown), lastAt)
 	}
 	if t.hasAck {
 		o := p.wallet.findFlowAccount(0, iv.gateway, iv.rating)
@@ -201,7 +208,7 @@ func (p *phone) tallyUplink(ip session.Packet) bool {
 	if p.now >= iv.endsAt || t.framesUp >= iv.framesUp || int(t.bytesUp)+len(ip) > int(iv.room) {
 		return false
 	}
-	if !ip.Voice() || ip.Destination() != iv.far || !isPlainVoice(ip, false) || !p.isStillUndisturbed() {
+	if !ip.Voice() || ip.Destination() != iv.far || ip.Tagged() != iv.tagged || !isPlainVoice(ip, false) || !p.isStillUndisturbed() {
 		return false
 	}
 	classifier := f.classifier

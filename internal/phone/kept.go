@@ -132,7 +132,7 @@ func (p *phone) stillAllows(body []byte) bool {
 	switch {
 	case !packet.Parse(origin.Parse(body)):
 		return false
-	case packet.Note() || p.exemptionOf(packet.Source) != session.Charged:
+	case packet.Note() || p.takesFree(&packet):
 		return true
 	}
 	ofACall := packet.Class == frame.Voice || session.Packet(packet.Unpack(&p.unpacked)).CallSignalling()

@@ -54,8 +54,9 @@ type flows struct {
 	sentToPhones  *count
 	takenByPhones *count
 	saidMutedAt   mono.Time
-	exempt        *exempt  // nil until it is needed
-	screens       *screens // the same
+	ims           *imsCounts // nil until it is needed
+	exempt        *exempt    // the same
+	screens       *screens   // the same
 }
 
 func (p *phone) active() *flows {
@@ -160,6 +161,9 @@ func (p *phone) stamp(ip session.Packet) *sent {
 	refused := class == frame.Voice && p.flows != nil && p.flows.standing.Held(p.now)
 	denied := p.cfg.ForEmergency || p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data
 	exemption := p.exemptionOf(ip.Destination())
+	if exemption == session.Charged && ip.Tagged() && p.signalsFree(ip) {
+		exemption = session.Signalling
+	}
 	if refused && exemption != session.Emergency || denied && exemption == session.Charged {
 		return nil
 	}

@@ -118,6 +118,8 @@ func (p *phone) runningCount(n session.Count) **count {
 		return &f.received
 	case n.Kind == session.SentToPhones && n.Receiver == uint64(p.branch()):
 		return &f.sentToPhones
+	case n.Kind.OfIMS() && n.Kind.OfPhone() && n.Same(p.imsCount(n.Kind)):
+		return f.imsState().of(n.Kind)
 	}
 	for _, s := range f.sources.fromPhones {
 		ack := frame.Ack{By: s.Receiver, Credit: n.Credit}

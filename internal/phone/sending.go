@@ -19,6 +19,9 @@ func (p *phone) maySend(to *flow.Flow, class frame.Class, ip session.Packet, e s
 		p.flows.pace = pace // what is not sent uses none of the plan's rate
 		return false
 	}
+	if ip.Tagged() {
+		p.countIMS(imsUplinkTo(to.To), class, len(ip), p.now)
+	}
 	return true
 }
 

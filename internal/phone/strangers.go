@@ -32,6 +32,7 @@ type filterHost interface {
 	mostUnanswered() uint64
 	filterChanged()
 	exemptionOf(far session.Address) session.Exemption
+	takesFree(packet *frame.Packet) bool
 }
 
 // welcome is what a phone does with a packet's first copy.

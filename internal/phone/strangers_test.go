@@ -47,7 +47,7 @@ func (s sender) packet() session.Packet {
 }
 
 func (v *victim) welcomes(from sender, ip session.Packet) welcome {
-	return v.phone.flows.filter.welcomes(v.phone, &from.origin, &frame.Packet{Source: ip.Source(), Size: len(ip)}, ip)
+	return v.phone.flows.filter.welcomes(v.phone, &from.origin, &frame.Packet{Source: ip.Source(), Size: len(ip), Bytes: []byte{0}}, ip)
 }
 
 func (v *victim) send(ip session.Packet) bool { return v.phone.flows.filter.mayAnswer(v.phone, ip, 0) }

@@ -60,6 +60,7 @@ func (p *phone) appendInterval(w words) words {
 	name := o.name()
 	name.Bytes = iv.path.Before + iv.firstRound
 	w = w.withCount(intervalEntry, &name).with(uint64(iv.path.GNB)).withSource(iv.source).withCount(downEntry, &f.received.Count)
+	w = p.appendIMSEntry(p.appendIMSEntry(w, downEntry, session.IMSReceived), upEntry, imsUplinkTo(iv.flow.To))
 	if iv.originOf().Phone() {
 		w = w.withCount(downEntry, &iv.source.latestReceipt(iv.credit).Count)
 	}
@@ -82,6 +83,9 @@ func (k *bookRecord) replay(steps []Step, reopen Reopen) {
 	for _, s := range m.unsettled(steps, reopen) {
 		for i := 0; i < len(m.down) && s.part(roundShift) != 0; i++ {
 			name := m.down[i]
+			if name.Kind.OfIMS() { // it needs no proof
+				continue
+			}
 			name.Bytes = uint64(s.part(downShift))
 			k.rises = append(k.rises, riseMark{name, m.gnb, m.round + uint64(s.part(roundShift))})
 		}

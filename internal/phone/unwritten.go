@@ -2,6 +2,7 @@ package phone
 
 import (
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
@@ -23,13 +24,14 @@ type unwritten struct {
 }
 
 type delivery struct {
-	bytes int
-	paid  bool
+	bytes  int
+	paid   bool
+	tagged bool
 }
 
 func (u *unwritten) add(p *phone, s *source, origin *frame.Origin, packet *frame.Packet, paid bool) {
 	u.phone, u.source, u.origin, u.receiver, u.class = p, s, *origin, packet.Receiver, packet.Class
-	u.packets, u.bytes = append(u.packets, delivery{packet.Size, paid}), u.bytes+uint64(packet.Size)
+	u.packets, u.bytes = append(u.packets, delivery{packet.Size, paid, packet.Tagged()}), u.bytes+uint64(packet.Size)
 }
 
 // continues reports whether a packet may be taken before those that wait are counted.
@@ -79,6 +81,9 @@ func (u *unwritten) count(taken []bool) {
 		proofs := u.phone.presentRound(make([]rise, 0, 1), d.bytes)
 		if taken[i] && u.origin.Phone() {
 			u.phone.countReceipt(u.source, &u.origin, d.bytes, proofs)
+		}
+		if taken[i] && d.paid && d.tagged {
+			u.phone.countIMS(session.IMSReceived, u.class, d.bytes, u.phone.now)
 		}
 		if taken[i] && d.paid {
 			u.phone.countDownlink(u.class, 1, d.bytes, proofs)

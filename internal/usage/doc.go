@@ -19,6 +19,8 @@
 // There are two other ways in, both at stage 4. A gateway node sends its counts straight to the home (gateway/counts.go), and a
 // phone that no core serves has any core relay its own (phone/late.go, control/home/late.go).
 //
+// Counts of an IMS session take the same way, and only sort bytes into rating groups at stage 5 (usage/billing/ims.go).
+//
 // Prepaid credit cannot wait for all that. The phone stops itself (phone/wallet.go), its replicas stop one that lies
 // (usage/meter/credit.go), and the home keeps back what an ended session may yet be billed (control/home/hold.go).
 package usage

@@ -109,11 +109,10 @@ func (a *air) gnb(edge int) *nr.GNB {
 // handset is a standard UE, and a host whose only interface is that UE's IMS session.
 type handset struct {
 	*host
-	ue       *nr.UE
-	device   *os.File
-	address  string
-	up, down int64               // bytes
-	heard    func(packet []byte) // unless it is nil, it is told of each packet for the host
+	ue      *nr.UE
+	device  *os.File
+	address string
+	heard   func(packet []byte) // unless it is nil, it is told of each packet for the host
 }
 
 func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
@@ -138,10 +137,7 @@ func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
 				return
 			}
 			if packet[0]>>4 == 4 {
-				a.loop.Post(func() {
-					h.up += int64(size)
-					h.ue.SendOn(&h.ue.IMS, packet[:size])
-				})
+				a.loop.Post(func() { h.ue.SendOn(&h.ue.IMS, packet[:size]) })
 			}
 		}
 	}()
@@ -153,7 +149,6 @@ func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
 func (a *air) switchOn(h *handset, ue *nr.UE, at *nr.GNB) {
 	ue.WantsIMS = true
 	ue.OnPacket = func(packet []byte) {
-		h.down += int64(len(packet))
 		if h.heard != nil {
 			h.heard(packet)
 		}

@@ -40,12 +40,13 @@ func newIMSNetwork(t *testing.T) (_ *imsNetwork, capture *process) {
 	n := newNetwork(t, "kamailio", "sipp", "sqlite3", "tshark")
 	dir := filepath.Join(n.dir, "federation")
 	must(t, os.RemoveAll(dir))
-	n.operate("init", "--ground", "1", "--planes", "2", "--no-orbit", "--edge", "127.0.1.1,127.0.1.2", "--gnb", "127.0.1.11,127.0.1.12")
+	n.operate("init", "--ground", "1", "--planes", "2", "--no-orbit", "--mirror", "--edge", "127.0.1.1,127.0.1.2", "--gnb", "127.0.1.11,127.0.1.12")
 	topology, err := deploy.Load(dir)
 	must(t, err)
 	for _, id := range topology.Edges() {
 		topology.EdgeOf(id).SCTPOverUDP = 9899
 	}
+	topology.Access.NullCiphering = true // for tshark
 	local, realm, nodes := netip.MustParseAddr("127.0.0.1"), topology.IMSDomain(), []string{"127.0.0.2:3868", "127.0.0.3:3868"}
 	topology.Access.IMS = federation.IMS{PCSCF: []netip.Addr{netip.MustParseAddr(farEnd)}, Diameter: federation.Diameter{
 		Listen: []federation.DiameterListener{{Node: "ground-1.0.0", At: netip.MustParseAddrPort(nodes[0])}, {Node: "ground-1.0.1", At: netip.MustParseAddrPort(nodes[1])}},
@@ -56,7 +57,7 @@ func newIMSNetwork(t *testing.T) (_ *imsNetwork, capture *process) {
 	}}
 	must(t, topology.Save(filepath.Join(dir, federation.FileName)))
 	n.write("sims.csv", fmt.Sprintf("imsi,k,op,msisdn\n%s,%[2]s,%[3]s,447700900001\n%[4]s,%[2]s,%[3]s,%[5]s\n", imsi, imsK, imsOP, calleeIMSI, calleeNumber))
-	capture = n.core.start("dumpcap", "-q", "-i", "lo", "-f", "tcp port 3868", "-w", "diameter.pcapng")
+	capture = n.core.start("dumpcap", "-q", "-i", "lo", "-f", "tcp port 3868 or udp port 9899", "-w", "signalling.pcapng")
 	n.up()
 	n.gateway = n.core.start(n.baton, "gateway", "--address", farEnd)
 	n.gateway.says("is up", 1)
@@ -129,7 +130,9 @@ type rtp struct {
 	silence time.Duration
 }
 
-func isRTP(packet []byte) bool { return len(packet) == 200 && packet[28] == 0x80 }
+const rtpBytes = 200
+
+func isRTP(packet []byte) bool { return len(packet) == rtpBytes && packet[28] == 0x80 }
 
 func (r *rtp) hear(packet []byte) {
 	if !isRTP(packet) {
@@ -142,7 +145,7 @@ func (r *rtp) hear(packet []byte) {
 	r.last = time.Now()
 }
 
-func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
+func TestTwoStandardUEsCallByNumberThroughKamailioAndHandoversAndATakeover(t *testing.T) {
 	const talkSeconds = 4
 	n, capture := newIMSNetwork(t)
 	gnbs := []*nr.GNB{n.gnb(0), n.gnb(1)}
@@ -161,6 +164,7 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 			}
 		}
 	})
+	active := n.activeMember("edge-2")
 	answering := n.sip(callee, "answer")
 	callee.listens("udp", "5060")
 	dialling := n.sip(caller, "dial", calleeNumber, fmt.Sprint(talkSeconds))
@@ -172,6 +176,8 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 			}
 		})
 	}
+	n.await("they have talked", func() bool { return len(heard[0].frames) > 3*framesPerS || !dialling.running() })
+	n.kill(active)
 	dialling.wait()
 	answering.wait()
 	hungUp := time.Now()
@@ -199,16 +205,40 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 	}
 
 	n.operate("subscriber", "bar", calleeIMSI)
-	n.requireDiameter(capture)
+	n.requireSignalling(capture)
 	n.loop.Do(func() { caller.ue.Deregister(false) })
-	var up, down int64
-	eventually(t, func() (exact bool) {
-		up, down = n.bill()
-		n.loop.Do(func() { exact = up == caller.up && down == caller.down })
-		return exact
+	// SIP is free. The callee echoes each frame that it gets, and a takeover may leave one unbilled each way.
+	var shown string
+	eventually(t, func() (right bool) {
+		shown = n.operate("billing", "show", imsi)
+		bill := numbers(t, `uplink bytes\s+([\d,]+)\s+downlink bytes\s+([\d,]+)\s+of those, IMS\s+([\d,]+)\s+call seconds\s+(\d+)`, shown)
+		n.loop.Do(func() {
+			up, down := int64(len(heard[1].frames)*rtpBytes), int64(len(heard[0].frames)*rtpBytes)
+			exact := bill[0] <= up && bill[0] >= up-rtpBytes && bill[1] <= down && bill[1] >= down-rtpBytes
+			right = exact && bill[2] == bill[0]+bill[1] && bill[3] >= talkSeconds-1 && bill[3] <= talkSeconds+2
+		})
+		return right
 	}, func() string {
-		return fmt.Sprintf("the caller sent %d bytes and got %d, and is billed %d and %d", caller.up, caller.down, up, down)
+		return fmt.Sprintf("the ends heard %d and %d frames, and the caller's bill is\n%s", len(heard[0].frames), len(heard[1].frames), shown)
 	})
+}
+
+// activeMember waits until an edge has a mirror, and returns the other member.
+func (n *imsNetwork) activeMember(edge string) (name string) {
+	var status string
+	eventually(n.t, func() bool {
+		status = n.operate("status")
+		line := func(role string) string {
+			return regexp.MustCompile(`(?m)^` + edge + `\.0\.\d .*\b` + role + `\b`).FindString(status)
+		}
+		name, _, _ = strings.Cut(line("active"), " ")
+		return name != "" && line("mirror") != ""
+	}, func() string { return status })
+	return name
+}
+
+func (n *imsNetwork) kill(node string) {
+	n.core.run("sh", "-ec", `kill -KILL "$(cat "federation/run/$0.pid")"`, node)
 }
 
 // Kamailio has no IPsec here, and knows a phone by its address (bug 2444).
@@ -276,10 +306,10 @@ func (n *imsNetwork) importSIM(imsi, number string) {
 	n.operate("subscriber", "import", "new.csv")
 }
 
-// requireDiameter waits for the answer to RTR, and then demands that tshark finds no fault, and no failure but for want of room.
-func (n *imsNetwork) requireDiameter(capture *process) {
+// requireSignalling waits for the answer to RTR, and then demands that tshark finds no fault in Diameter, NGAP or NAS, and no failure but for want of room.
+func (n *imsNetwork) requireSignalling(capture *process) {
 	tshark := func(filter string, fields ...string) string {
-		args := []string{"sh", "-c", `HOME=$PWD tshark "$@" 2>/dev/null || true`, "-", "-n", "-r", "diameter.pcapng", "-Y", filter, "-T", "fields"}
+		args := []string{"sh", "-c", `HOME=$PWD tshark "$@" 2>/dev/null || true`, "-", "-n", "-o", "nas-5gs.null_decipher:TRUE", "-r", "signalling.pcapng", "-Y", filter, "-T", "fields"}
 		for _, field := range fields {
 			args = append(args, "-e", field)
 		}
@@ -299,5 +329,10 @@ func (n *imsNetwork) requireDiameter(capture *process) {
 	}
 	if faults := tshark("diameter && tcp.srcport == 3868 && (_ws.malformed || _ws.expert.severity >= warning)", "diameter.cmd.code", "_ws.expert.message"); faults != "" {
 		n.t.Errorf("tshark finds:\n%s", faults)
+	}
+	const modificationCommand = "0xcb"
+	if faults := tshark("ngap && (_ws.malformed || _ws.expert.severity >= warning)", "ngap.procedureCode", "_ws.expert.message"); faults != "" ||
+		!strings.Contains(tshark("ngap", "nas_5gs.sm.message_type"), modificationCommand) {
+		n.t.Errorf("tshark has not read the NAS of a call, or finds:\n%s", faults)
 	}
 }

@@ -111,7 +111,12 @@ func (bk *books) ReceiptsOf(node session.NodeID, m *peer.LateReceipts) {
 			}
 			to := frame.GatewayIncarnation(node, m.Latest.Life()-u.Before)
 			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
-			bk.mergeGateway(t, n, u.Epoch, unixMs)
+			if n.Credit&session.IMSPart != 0 {
+				n.Kind = session.IMSReceipt
+				bk.merge(t, n, billing.Source{})
+			} else {
+				bk.mergeGateway(t, n, u.Epoch, unixMs)
+			}
 		}
 	}
 }
@@ -194,6 +199,10 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	if n.IsOverdue() && bk.AtLevel(level.V6) {
 		t.NoteOverdue(n, by.UnixMs)
+		return
+	}
+	if n.Kind.OfIMS() && bk.AtLevel(level.V6) {
+		bk.tabs.MergeIMS(t, n, bk.spanOf(t, n, by))
 		return
 	}
 	rises := n.Kind == session.Receipt && n.Bytes > t.Heard(n)

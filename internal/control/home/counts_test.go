@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/frame"
@@ -407,4 +408,34 @@ func BenchmarkReceipts(b *testing.B) {
 		h.Books.Beat(&h.ledger, 0)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/sessions, "ns/entry")
+}
+
+func TestTheIMSsBytesAreMovedOnceAndNotOnANativePhonesWord(t *testing.T) {
+	h := newTill()
+	h.SetLevel(level.V6)
+	x := h.attach(0, firstPlane)
+	ofIMS := func(kind session.CountKind, n uint64) session.Count {
+		return session.Count{Account: session.Account{Session: x.ID}, Kind: kind, Bytes: n}
+	}
+	sums := func() (by [session.UsageIMS + 1]uint64) {
+		h.billed(0)
+		for _, c := range h.records() {
+			by[c.Usage.Kind] += c.Usage.DownlinkBytes
+			if c.Usage.Kind == session.UsageCall {
+				by[c.Usage.Kind] += uint64(c.Usage.Units)
+			}
+		}
+		return by
+	}
+	h.Books.LateReport(x.ID, 1, []session.Count{ofIMS(session.IMSReceived, 100), x.received(100)})
+	if by := sums(); by[session.UsageMetered] != 100 || by[session.UsageIMS] != 0 {
+		t.Errorf("after the phone's own report the bill is %v", by)
+	}
+	for _, n := range []uint64{3, 1, 3} {
+		h.count(x, 0, ofIMS(session.IMSReceived, 200*n), ofIMS(session.IMSSeconds, n), x.received(100+300*n))
+		h.restart(t)
+	}
+	if by := sums(); by[session.UsageMetered] != 400 || by[session.UsageIMS] != 600 || by[session.UsageCall] != 3 || h.balance(0) != startingBalance-1000 {
+		t.Errorf("the bill is %v, and the balance %d", by, h.balance(0))
+	}
 }

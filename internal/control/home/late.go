@@ -43,6 +43,8 @@ func (bk *books) LateReport(id session.ID, report uint32, counts []session.Count
 		switch {
 		case isLastWord && n.Session == id && bk.AtLevel(level.V5):
 			bk.takeLastWord(own, n, epoch)
+		case n.Kind.OfIMS() && !own.HasIMSCountsOfEdge() && !bk.sessions.Get(id).isRelayed(): // a phone must not choose its rating group
+			bk.refused++
 		case n.Kind == session.Receipt && bk.directory.isForeign(n.Session):
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:

@@ -108,6 +108,8 @@ func (ss *sessions) parkingIsOverdue() bool {
 
 func (l *liveSession) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
 
+func (l *liveSession) isRelayed() bool { return l != nil && l.secrets != nil }
+
 func (l *liveSession) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
 
 // lastOwned returns the epoch of the owner, or of the last one if the session is parked.

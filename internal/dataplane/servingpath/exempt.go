@@ -31,9 +31,12 @@ func (b *bearer) exemptState() *exempt {
 // exemptUplink takes a phone's packet that has a mark. Later hops trust the mark, so it is checked before anything else.
 func (p *Path) exemptUplink(b *bearer, f *frame.Frame, waited time.Duration) {
 	t, packet, voice := b.active(), &f.Packet, f.Packet.Class == frame.Voice
-	mark := packet.Exemption()
+	mark, due := packet.Exemption(), p.links.Topology.ExemptionOf(packet.Destination)
+	if mark == session.Signalling && p.links.Topology.IsSignalling(packet.Tagged(), voice, packet.Destination) {
+		due = mark
+	}
 	switch {
-	case mark != p.links.Topology.ExemptionOf(packet.Destination) || !b.Profile.Grants(mark) || !b.exemptState().up.AllowsReplica(p.now(), packet):
+	case mark != due || !b.Profile.Grants(mark) || !b.exemptState().up.AllowsReplica(p.now(), packet):
 		p.counts.Add(stats.Policy)
 		return
 	case mark == session.Emergency:
@@ -91,23 +94,29 @@ func (p *Path) deliverExempt(b *bearer, in *flow.Inbound, f *frame.Frame) {
 	if f.Packet.Emergency() {
 		p.watchCall(b, f.Packet.Source)
 	}
-	if p.seal(b, withoutMark(f)) {
+	if f.Packet.Exemption() != session.Signalling {
+		f = remarked(f, session.Charged)
+	}
+	if p.seal(b, f) {
 		p.counts.Add(stats.Downlink)
 	}
 }
 
-// withoutMark returns a copy of a frame for the radio. The frame itself may yet be passed on to the phone's next core.
-func withoutMark(f *frame.Frame) *frame.Frame {
+// remarked returns a copy of a frame with another mark. The frame itself may yet be passed on to the phone's next core.
+func remarked(f *frame.Frame, e session.Exemption) *frame.Frame {
 	plain := &frame.Frame{Origin: f.Origin, Packet: f.Packet.Clone()}
-	plain.Packet.SetExemption(session.Charged)
+	plain.Packet.SetExemption(e)
 	return plain
 }
 
 // deliverMarked takes the first copy of a packet that a gateway has marked. A gateway knows no plan, so the mark may not count.
 func (p *Path) deliverMarked(b *bearer, in *flow.Inbound, f *frame.Frame) {
-	if b.Profile.Grants(f.Packet.Exemption()) {
+	switch mark := f.Packet.Exemption(); {
+	case mark == session.Signalling && (!b.Profile.Grants(mark) || !b.exemptState().down.HasFreeSignalling(p.now())):
+		p.deliver(b, remarked(f, p.links.Topology.ExemptionOf(f.Packet.Source)))
+	case b.Profile.Grants(mark):
 		p.deliverExempt(b, in, f)
-	} else {
-		p.deliver(b, withoutMark(f))
+	default:
+		p.deliver(b, remarked(f, session.Charged))
 	}
 }

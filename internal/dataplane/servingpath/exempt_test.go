@@ -37,7 +37,7 @@ func (h *handset) sendMarked(to session.Address, mark session.Exemption) (bytes 
 func TestAFalseMarkGetsNoPacketThrough(t *testing.T) {
 	h := rigWithDestinations(t).hold(0, session.Serving)
 	for _, to := range []session.Address{pathtest.FarEnd, pathtest.Address(1), centre, page} {
-		for mark := session.Free; mark <= session.Exemptions; mark++ {
+		for mark := session.Free; mark < session.Exemptions; mark++ {
 			if carried := h.sendMarked(to, mark) > 0; carried != (to == centre && mark == session.Emergency) {
 				t.Errorf("mark %d for %v is carried: %v", mark, to, carried)
 			}

@@ -45,8 +45,12 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	t.noteTaken(p.now(), m.Taken)
 	// A sender that has stopped may have detached, and its bill waits for this phone's count. So that is saved, in place of a draft.
 	senderStopped := p.draftDue(b) && repeatsReceipt(b.ID, m, t.meter.Draft(b.Held).Counts)
+	ofEdge := p.links.Topology.HasEdgeAt(b.Radio)
+	if !ofEdge { // a phone must not choose its rating group
+		m.Counts = slices.DeleteFunc(m.Counts, func(n session.Count) bool { return n.Kind.OfIMS() })
+	}
 	t.meter.Report(b.ID, m, b.counter)
-	if p.links.Topology.HasEdgeAt(b.Radio) {
+	if ofEdge {
 		t.meter.Excuse()
 	}
 	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {

@@ -27,3 +27,14 @@ func TestABusyPhonesCountOfASenderIsSavedOnceItStopsGrowing(t *testing.T) {
 		t.Errorf("%d readings while the sender sent, and %d a second after it stopped", early, h.r.asked.saved)
 	}
 }
+
+func TestANativePhoneCannotCallItsBytesTheIMSs(t *testing.T) {
+	h := newRig(0).hold(0, session.Serving)
+	received := session.Count{Account: session.Account{Session: h.ID, Credit: h.Profile.CreditVersion}, Kind: session.Received, Bytes: 100}
+	h.signal(&radio.Report{Number: 1, Overdue: true, Counts: []session.Count{{Account: session.Account{Session: h.ID}, Kind: session.IMSReceived, Bytes: 100}, received}})
+	h.r.wait(time.Second)
+	h.r.Flush()
+	if h.r.asked.savedCounts != 1 {
+		t.Errorf("it has saved %d counts", h.r.asked.savedCounts)
+	}
+}

@@ -37,7 +37,7 @@ func (a *air) Send(to netip.AddrPort, data []byte) {
 }
 
 // asked counts what a Path asks of the log.
-type asked struct{ heard, activated, here, saved, others int }
+type asked struct{ heard, activated, here, saved, savedCounts, others int }
 
 func (a *asked) Relay(*peer.Relay)                          { a.others++ }
 func (a *asked) Heard(session.Ref, radio.Heard, session.ID) { a.heard++ }
@@ -58,6 +58,7 @@ func (a *asked) Submit(peer.Bill)                                           { a.
 func (a *asked) Save(r session.Reading) {
 	if !r.Draft {
 		a.saved++
+		a.savedCounts += len(r.Counts)
 	}
 }
 

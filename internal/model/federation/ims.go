@@ -66,11 +66,17 @@ type derivation struct {
 type imsIndex struct {
 	derivations [session.NetworkCount]derivation
 	hosts       addressSet
+	pcscfs      []session.Address // of IMS sessions
 	rx          bool
 }
 
 // HasRx reports whether a P-CSCF says which packets of IMS sessions are voice.
 func (t *Topology) HasRx() bool { return t.ims.rx }
+
+// IsSignalling reports whether a packet in the federation is between an IMS session and its P-CSCF, and is not voice.
+func (t *Topology) IsSignalling(tagged, voice bool, far session.Address) bool {
+	return tagged && !voice && slices.Contains(t.ims.pcscfs, far)
+}
 
 // AddressIn returns the address that a session has in a network. Without an IMS it has only one.
 func (t *Topology) AddressIn(n session.Network, allocated session.Address) session.Address {
@@ -172,6 +178,9 @@ func (t *Topology) indexIMS() error {
 		}
 	}
 	t.ims.hosts, t.ims.rx = newAddressSet(s.AllHosts()), s.Diameter.Has(PCSCF)
+	for _, a := range t.PCSCFsOf(session.IMS) {
+		t.ims.pcscfs = append(t.ims.pcscfs, session.AddressOf(a))
+	}
 	ims, sos := *cmp.Or(s.Addresses, &defaultIMSAddresses), *cmp.Or(s.EmergencyAddresses, &defaultSOSAddresses)
 	if ims.Overlaps(sos) {
 		return fmt.Errorf("the addresses %v and the emergency_addresses %v overlap", ims, sos)

@@ -55,7 +55,21 @@ const (
 	Billed
 	// SpentBeyond, from level 6, is likewise only in a question. It is the most that was spent beyond Bytes, under the epoch that is its Receiver.
 	SpentBeyond
+
+	// The rest, from level 6, say how much of those counts is of an IMS session. The first four are an edge's. They run through the
+	// whole session, and their Receiver is a Branch.
+	IMSReceived
+	IMSToPhones
+	IMSToGateways
+	IMSSeconds // in which it has carried voice
+	IMSReceipt // is a part of a GatewayReceipt
 )
+
+// OfIMS reports whether a kind is one of those.
+func (k CountKind) OfIMS() bool { return k >= IMSReceived && k <= IMSReceipt }
+
+// IMSPart is set in the Credit of an IMSReceipt on its way from a gateway, whose counts have no kind.
+const IMSPart Version = 1 << 31
 
 // ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.
 const ToPhones = 1 << 6
@@ -113,7 +127,7 @@ func SplitUnreported(figure uint64) (report uint32, bytes uint64) {
 
 // OfPhone reports whether phones report counts of that kind.
 func (k CountKind) OfPhone() bool {
-	return k.runsOn() || k == Receipt || k == GatewayReceipt || k.IsEarlier()
+	return k.runsOn() || k == Receipt || k == GatewayReceipt || k.IsEarlier() || k.OfIMS() && k != IMSReceipt
 }
 
 // Count is a running count of bytes. Two readings of one count are merged by

@@ -10,9 +10,10 @@ type Exemption uint8
 
 // The exemptions. Their numbers are part of the wire format.
 const (
-	Charged   Exemption = iota
-	Free                // from the plan's limits and the balance, if the plan has FreeDestinations
-	Emergency           // from those, from a bar, and from being shed
+	Charged    Exemption = iota
+	Free                 // from the plan's limits and the balance, if the plan has FreeDestinations
+	Emergency            // from those, from a bar, and from being shed
+	Signalling           // from the plan's limits and the balance, up to a small rate: see federation.Topology.IsSignalling. It is from level 6.
 	Exemptions
 )
 
@@ -21,7 +22,7 @@ const EmergencyLasts = 30 * time.Second
 
 // Grants reports whether a session gets an exemption.
 func (p *Profile) Grants(e Exemption) bool {
-	return e == Emergency || e == Free && p.Service.FreeDestinations && !p.Barred
+	return e == Emergency || !p.Barred && (e == Free && p.Service.FreeDestinations || e == Signalling && p.Service.Voice)
 }
 
 // CallBackWithin is how long after an emergency call the centre can reach its caller, though that one's anchor is away.

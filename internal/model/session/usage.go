@@ -17,11 +17,12 @@ type UsageKind uint8
 // The kinds of usage.
 const (
 	UsageMetered     UsageKind = iota + 1 // bytes that a core carried; from level 6, Units is the seconds after SavedUnixMs within which it did
-	UsageCall                             // submitted; Units is seconds
+	UsageCall                             // Units is seconds. It is submitted, or else has no ID and is a part of calls on an IMS session.
 	UsageEvent                            // submitted; Units is a count
 	UsageText                             // a text that the subscriber sent; Units is its SMS
 	UsageTextIn                           // likewise, one that an application sent to it
 	UsageTextRelayed                      // likewise, one between applications. Its IMSI is the sender's ApplicationPayer.
+	UsageIMS                              // is UsageMetered for the bytes of an IMS session
 )
 
 var (
@@ -34,6 +35,9 @@ func ApplicationPayer(name string) (payer IMSI) {
 	copy(payer[:], hideDigits.Replace(name))
 	return payer
 }
+
+// Metered reports whether a record of that kind has bytes.
+func (k UsageKind) Metered() bool { return k == UsageMetered || k == UsageIMS }
 
 // Payer names who is charged for a record.
 func (u *Usage) Payer() string {

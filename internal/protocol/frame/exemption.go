@@ -4,7 +4,7 @@ import "baton/internal/model/session"
 
 // From level 4, the top two bits of a packet's first byte are its session.Exemption. The origin sets them, so that the party
 // that would have paid and the one that would have counted agree, whichever revisions of the federation file they have.
-// A serving replica checks a phone's mark. It clears a gateway's for the radio, since a phone of level 3 would refuse that packet.
+// A serving replica checks a phone's mark. It clears a gateway's for the radio, but for that of Signalling, which no address implies.
 const (
 	exemptionShift = 6
 	exemptionBits  = 3 << exemptionShift

@@ -45,6 +45,7 @@ type Tab struct {
 	old         *oldTab      // nil unless the old rules apply
 	kept        *keptFigures // nil unless it has been rescued with little credit
 	branchAges  *branchAges  // nil until it has had a second branch
+	ims         *imsShare    // nil until there is a count of it
 	epochs      []epochSpend // the latest of a prepaid UE, in order
 }
 
@@ -269,6 +270,9 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if c.Since(6) && wire.Optional(c, &t.branchAges) {
 		t.branchAges.code(c)
+	}
+	if c.Since(6) && wire.Optional(c, &t.ims) {
+		t.ims.code(c)
 	}
 	if c.Since(6) {
 		wire.List(c, &t.epochs, (*epochSpend).code)

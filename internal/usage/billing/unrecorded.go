@@ -44,6 +44,7 @@ type unrecorded struct {
 	lastUnixMs   int64 // by when all its bytes had been carried; zero below level 6
 	closed       bool  // later bytes go to another, which its account's place names instead
 	up, down     uint64
+	seconds      uint32 // of calls: see ims.go
 	opened, last uint32 // beats
 }
 
@@ -67,6 +68,14 @@ func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charg
 	if up+down == 0 {
 		return
 	}
+	u := s.touchRecord(t, a, by)
+	u.up, u.down = min(u.up+up, mostBytes), u.down+down
+	a.billed = min(a.billed+up+down, mostBytes)
+	charge(a.credit, up+down, by.UnixMs)
+}
+
+// touchRecord returns an account's next record, for the caller to add to.
+func (s *Tabs) touchRecord(t *Tab, a *account, by Source) *unrecorded {
 	by.Ownership = cmp.Or(by.Carrier, by.Ownership)
 	if by.Epoch == 0 || by.Epoch > t.Ownership.Epoch { // the source has not owned this session
 		by.Ownership = t.Ownership
@@ -75,12 +84,11 @@ func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charg
 	if by.Epoch > u.ownership.Epoch {
 		u.ownership = by.Ownership
 	}
-	u.up, u.down, u.last = min(u.up+up, mostBytes), u.down+down, s.beat
-	a.billed = min(a.billed+up+down, mostBytes)
+	u.last = s.beat
 	if t.ended {
 		s.closing = append(s.closing, t)
 	}
-	charge(a.credit, up+down, by.UnixMs)
+	return u
 }
 
 // nextRecord returns the unrecorded bytes that an account's next are to join.
@@ -122,7 +130,7 @@ func (s *Tabs) Beat(to Recorder) {
 	i, dated := s.scanFrom, s.level.Has(level.V4)
 	for made, passed := 0, 0; i < len(s.unrecorded) && made < quota.Looks() && (passed < scannedPerRecord*quota.Looks() || !dated) && !to.Ledger.Full(); {
 		u := &s.unrecorded[i]
-		if !u.closed && s.beat-u.opened < recordBeats && s.beat-u.last < quietBeats {
+		if !u.closed && s.beat-u.opened < recordBeats && s.beat-u.last < quietBeats || s.awaitsIMSCounts(u) {
 			i, passed = i+1, passed+1
 			continue
 		}
@@ -155,11 +163,26 @@ func (s *Tabs) record(i int, to Recorder) {
 	if unixMs == 0 {
 		unixMs = to.UnixMs
 	}
-	to.Ledger.Add(u.row, u.ownership.Shard, &session.Usage{
-		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.ownership.Epoch, Address: u.address, Kind: session.UsageMetered,
-		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit - u.ahead, SavedUnixMs: unixMs,
-		Units: uint32(max(u.lastUnixMs-unixMs+999, 0) / 1000),
-	})
+	add := func(kind session.UsageKind, up, down uint64, units uint32) {
+		to.Ledger.Append(u.ownership.Shard, &session.Usage{
+			IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.ownership.Epoch, Address: u.address, Kind: kind,
+			UplinkBytes: up, DownlinkBytes: down, CreditVersion: u.Credit - u.ahead, SavedUnixMs: unixMs, Units: units,
+		})
+	}
+	var imsUp, imsDown uint64
+	if t := s.Get(u.Session); t != nil && t.ims != nil {
+		imsUp, imsDown = t.ims.move(u.up, u.down)
+	}
+	span := uint32(max(u.lastUnixMs-unixMs+999, 0) / 1000)
+	if u.up > imsUp || u.down > imsDown {
+		add(session.UsageMetered, u.up-imsUp, u.down-imsDown, span)
+	}
+	if imsUp+imsDown > 0 {
+		add(session.UsageIMS, imsUp, imsDown, span)
+	}
+	if u.seconds > 0 {
+		add(session.UsageCall, 0, 0, u.seconds)
+	}
 	s.place(&s.unrecorded[last], i+1)
 	s.place(u, 0)
 	s.unrecorded[i], s.unrecorded = s.unrecorded[last], s.unrecorded[:last]
@@ -189,5 +212,6 @@ func (u *unrecorded) code(c *wire.Codec) {
 	if c.Since(6) {
 		wire.Int(c, &u.ahead)
 		wire.Int(c, &u.lastUnixMs)
+		wire.Int(c, &u.seconds)
 	}
 }

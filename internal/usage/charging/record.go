@@ -50,8 +50,8 @@ type Record struct {
 	PDUIPv4Address             string  `json:"pDUIPv4Address" parquet:"pDUIPv4Address"`
 	RecordOpeningTime          Instant `format:"date-time" json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When its bytes began to be carried, or the serving core saved a call or event"`
 	Duration                   int64   `json:"duration" parquet:"duration" doc:"Seconds of a call, or within which its bytes were carried"`
-	CauseForRecClosing         int64   `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes; else 0, normalRelease"`
-	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events, 4 a text sent, 5 a text from an application"`
+	CauseForRecClosing         int64   `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes and the seconds of IMS calls; else 0, normalRelease"`
+	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events, 4 a text sent, 5 a text from an application, 6 one between applications, 7 bytes of an IMS session"`
 	DataTotalVolume            int64   `json:"dataTotalVolume" parquet:"dataTotalVolume"`
 	DataVolumeUplink           int64   `json:"dataVolumeUplink" parquet:"dataVolumeUplink"`
 	DataVolumeDownlink         int64   `json:"dataVolumeDownlink" parquet:"dataVolumeDownlink"`
@@ -103,10 +103,12 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 			Epoch: int64(u.Epoch),
 		}
 		switch u.Kind {
-		case session.UsageMetered:
+		case session.UsageMetered, session.UsageIMS:
 			r.CauseForRecClosing, r.Duration = partialRecord, int64(u.Units)
 		case session.UsageCall:
-			r.Duration = int64(u.Units)
+			if r.Duration = int64(u.Units); u.ID == 0 {
+				r.CauseForRecClosing = partialRecord
+			}
 		case session.UsageEvent, session.UsageText, session.UsageTextIn, session.UsageTextRelayed:
 			r.ServiceSpecificUnits = int64(u.Units)
 		}

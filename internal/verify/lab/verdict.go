@@ -63,6 +63,9 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 		if g.Access == scenario.NR {
 			run.Standard = append(run.Standard, i)
 		}
+		if g.IMS {
+			run.IMS = append(run.IMS, i)
+		}
 		if g.Emergency {
 			run.Emergency = append(run.Emergency, i)
 		}

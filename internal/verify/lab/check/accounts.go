@@ -62,6 +62,8 @@ type account struct {
 	units      uint64             // the sum of their fingerprints
 	repeats    []session.RecordID // one for each further copy
 	up, down   uint64             // metered bytes
+	ims        uint64             // of those, both ways, on an IMS session
+	seconds    uint32             // of its calls there
 	sms        uint32             // of its texts
 	identities []identity
 }
@@ -84,7 +86,12 @@ func (a *account) charge(u *session.Usage) {
 		a.identities = append(a.identities, id)
 	}
 	switch {
-	case u.Kind == session.UsageMetered:
+	case u.Kind == session.UsageCall && u.ID == 0:
+		a.seconds += u.Units
+	case u.Kind.Metered():
+		if u.Kind == session.UsageIMS {
+			a.ims += u.UplinkBytes + u.DownlinkBytes
+		}
 		a.up += u.UplinkBytes
 		a.down += u.DownlinkBytes
 	case a.records.add(uint64(u.ID)):
@@ -135,7 +142,7 @@ func (all accounts) readBills(dir string, s *Summary) error {
 				switch {
 				case owner == nil:
 					verdicts[i].fail(func() string { return fmt.Sprintf("%v has no phone, but was billed", b.Usage.IMSI) })
-				case !fresh && b.Usage.Kind == session.UsageMetered:
+				case !fresh && b.Usage.Kind.Metered():
 					verdicts[i].fail(func() string {
 						return fmt.Sprintf("%v: record %d of home shard %v was exported twice", b.Usage.IMSI, b.Position, b.Home)
 					})

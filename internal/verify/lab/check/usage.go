@@ -14,6 +14,42 @@ func (l *life) judgeUsage() {
 	sentUp, sentDown := l.sentBytes()
 	l.judgeBytes(true, sentUp, l.delivered(history.Up), l.account.up)
 	l.judgeBytes(false, sentDown, l.delivered(history.Down), l.account.down)
+	l.judgeRatingGroups()
+}
+
+// judgeRatingGroups demands that the calls of an IMS session, and nothing else, are billed as the IMS's, with their seconds.
+func (l *life) judgeRatingGroups() {
+	a, onIMS := l.account, slices.Contains(l.world.run.IMS, l.Group)
+	if !onIMS && a.ims == 0 && a.seconds == 0 {
+		return
+	}
+	var sentVoice, data, heardVoice uint64
+	first, last := forever, dawn
+	for _, e := range l.events {
+		switch {
+		case !onIMS:
+		case e.Kind == history.Sent:
+			sentVoice += e.VoiceBytes
+		case e.Kind == history.Dial:
+			first, last = min(first, e.At), l.world.finish
+		case e.Kind == history.Up, e.Kind == history.Down:
+			data, heardVoice = data+e.DataBytes, heardVoice+e.VoiceBytes
+		}
+	}
+	const callBytesPerS = 2 * history.VoiceBytes * uint64(time.Second/history.FrameSpacing)
+	slack := l.takeovers() + uint64(l.losses()) // in seconds
+	leastSeconds, mostSeconds := beyond(heardVoice/callBytesPerS, 1+slack), uint64(0)
+	if first < last {
+		mostSeconds = uint64(last.Sub(first)/time.Second) + 1 + slack
+	}
+	promise, asData, seconds := &l.out.Promises.UsageExactlyOnce, a.up+a.down-a.ims, uint64(a.seconds)
+	promise.Checked++
+	switch {
+	case a.ims > sentVoice || asData > data+slack*callBytesPerS:
+		l.fail(promise, l.world.finish, "it was billed for %d bytes of the IMS and %d others, but %d of the IMS were sent, and %d others delivered", a.ims, asData, sentVoice, data)
+	case seconds < leastSeconds || seconds > mostSeconds:
+		l.fail(promise, l.world.finish, "it was billed for %d s of calls on the IMS, and had from %d to %d", seconds, leastSeconds, mostSeconds)
+	}
 }
 
 // delivered adds up the bytes of history.Up or history.Down.

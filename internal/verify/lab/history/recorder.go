@@ -56,7 +56,7 @@ type Bill struct {
 	admin.Charge
 }
 
-var usageWords = []string{session.UsageMetered: "metered", session.UsageCall: "call", session.UsageEvent: "event", session.UsageText: "text", session.UsageTextIn: "text_in"}
+var usageWords = []string{session.UsageMetered: "metered", session.UsageCall: "call", session.UsageEvent: "event", session.UsageText: "text", session.UsageTextIn: "text_in", session.UsageTextRelayed: "text_relayed", session.UsageIMS: "ims"}
 
 func (b *Bill) code(l *line) {
 	number(l, "home", &b.Home)

@@ -62,6 +62,7 @@ type Run struct {
 	Cores     []Core           `json:"cores"`                      // ground cores and planes, without gateways
 	Groups    []string         `json:"groups"`                     // indexed by Phone.Group
 	Standard  []int            `json:"nr_groups,omitempty"`        // the groups of standard UEs
+	IMS       []int            `json:"ims_groups,omitempty"`       // those whose calls are on an IMS session
 	Emergency []int            `json:"emergency_groups,omitempty"` // those whose calls are emergency calls
 	Faults    []Fault          `json:"faults"`
 	Reshapes  []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first

@@ -4,6 +4,7 @@ federation: {ground: 1, planes: 2}
 links: {retune: 20ms}
 phones:
   - {name: few, access: nr, count: 100, at: plane-1, calls: 20%, local_calls: 4%, data: 20%, prepaid: 30%}
+  - {name: handsets, access: nr, ims: true, count: 20, at: plane-1, calls: 40%, local_calls: 20%, data: 50%, prepaid: 30%}
 run_for: 10s
 events:
   - {at: 500ms, for: 500ms, lose_edge: {core: plane-1}}

@@ -1,0 +1,107 @@
+package billing
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// The traffic of an IMS session is counted, billed and paid for with all the rest. Further counts say how much of it there has been, and
+// move as many bytes into records of their own. So whatever becomes of those counts, a bill's sum and a balance are right.
+//
+// A gateway counts those that it has delivered, and an edge those that it has sent, each beside the counts of which they are a part.
+// So in place of IMS bytes that are lost, as many others may be moved.
+
+// imsCountsTake is how many beats they may be behind an Ack that a replica has overheard.
+const imsCountsTake = 3
+
+// maxIMSRows is how many of those counts a tab remembers. It forgets the one that has not risen for longest.
+const maxIMSRows = 256
+
+// imsShare is a tab's part of that.
+type imsShare struct {
+	rows     []imsRow
+	sums     [session.IMSReceipt - session.IMSReceived + 1]uint64 // by kind
+	up, down uint64                                               // that have been moved
+}
+
+type imsRow struct {
+	kind   session.CountKind
+	credit session.Version
+	row
+}
+
+func (s *imsShare) sum(kind session.CountKind) *uint64 { return &s.sums[kind-session.IMSReceived] }
+
+// raise merges a reading, and returns by how much it has risen.
+func (s *imsShare) raise(n session.Count) uint64 {
+	r := imsRow{n.Kind, n.Credit, row{receiver: n.Receiver}}
+	at := slices.IndexFunc(s.rows, func(had imsRow) bool {
+		return had.kind == r.kind && had.credit == r.credit && had.receiver == r.receiver
+	})
+	if at >= 0 {
+		r = s.rows[at]
+	}
+	rise := raise(&r.bytes, n.Bytes)
+	if rise == 0 {
+		return 0
+	}
+	if at >= 0 || len(s.rows) == maxIMSRows {
+		s.rows = slices.Delete(s.rows, max(at, 0), max(at, 0)+1)
+	}
+	s.rows, *s.sum(n.Kind) = append(s.rows, r), min(*s.sum(n.Kind)+rise, MaxCount)
+	return rise
+}
+
+// move returns how many of a record's bytes are the IMS's, and takes those as moved.
+func (s *imsShare) move(up, down uint64) (imsUp, imsDown uint64) {
+	sentUp := *s.sum(session.IMSToPhones) + max(*s.sum(session.IMSToGateways), *s.sum(session.IMSReceipt))
+	imsUp, imsDown = min(up, sentUp-s.up), min(down, *s.sum(session.IMSReceived)-s.down)
+	s.up, s.down = s.up+imsUp, s.down+imsDown
+	return imsUp, imsDown
+}
+
+// MergeIMS takes a reading of one of those counts. Seconds join the session's next record.
+func (s *Tabs) MergeIMS(t *Tab, n session.Count, by Source) {
+	if n.Bytes > MaxCount {
+		return
+	}
+	if t.ims == nil {
+		t.ims = &imsShare{}
+	}
+	if rise := t.ims.raise(n); rise > 0 && n.Kind == session.IMSSeconds {
+		u := s.touchRecord(t, t.latest(), by)
+		u.seconds = uint32(min(uint64(u.seconds)+rise, 1<<32-1))
+	}
+}
+
+// awaitsIMSCounts reports whether a record that is due must wait for them. It then takes no more bytes.
+func (s *Tabs) awaitsIMSCounts(u *unrecorded) bool {
+	t := s.Get(u.Session)
+	if t == nil || t.ims == nil || s.beat-u.last >= imsCountsTake {
+		return false
+	}
+	s.place(u, 0)
+	u.closed = true
+	return true
+}
+
+// HasIMSCountsOfEdge reports whether an edge has reported any, which shows that the session is a standard UE's.
+func (t *Tab) HasIMSCountsOfEdge() bool {
+	return t.ims != nil && slices.ContainsFunc(t.ims.rows, func(r imsRow) bool { return r.kind.OfPhone() })
+}
+
+func (s *imsShare) code(c *wire.Codec) {
+	wire.List(c, &s.rows, func(r *imsRow, c *wire.Codec) {
+		wire.Int(c, &r.kind)
+		wire.Int(c, &r.credit)
+		wire.Int(c, &r.receiver)
+		wire.Int(c, &r.bytes)
+	})
+	for i := range s.sums {
+		wire.Int(c, &s.sums[i])
+	}
+	wire.Int(c, &s.up)
+	wire.Int(c, &s.down)
+}
