@@ -67,7 +67,6 @@ func (p *phone) code(c *stateCoder) {
 		p.texts.Code(c.Codec)
 	}
 	p.books.code(c)
-	p.codeCentre(c)
 	p.stay.code(c)
 	if wire.Optional(c.Codec, &p.troubles) {
 		p.troubles.queue.code(c)

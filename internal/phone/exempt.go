@@ -26,22 +26,16 @@ type exempt struct {
 	rates        meter.ExemptRates
 	locatedAt    mono.Time
 	locatedUnder session.Epoch
-	centre       session.Address // that it last sent to; an edge keeps none below level 5
+	centre       session.Address // that it last sent to
 	namedAt      mono.Time
 	namedUnder   session.Epoch
 }
 
-// code keeps when the phone last used the emergency service, and its free signalling. The other rates begin anew, as the next core's do.
+// code keeps the phone's last use of the emergency service, and its free signalling. The other rates begin anew, as the next core's do.
 func (x *exempt) code(c *stateCoder) {
 	c.Time(&x.locatedAt)
+	wire.Int(c.Codec, &x.centre)
 	c.Time((*mono.Time)(&x.rates[session.Signalling-1]))
-}
-
-// codeCentre ends a relayed phone's state, where level 4 has nothing.
-func (p *phone) codeCentre(c *stateCoder) {
-	if p.flows != nil && p.flows.exempt != nil && (c.Reading() && c.More() || p.flows.exempt.centre != 0) {
-		wire.Int(c.Codec, &p.flows.exempt.centre)
-	}
 }
 
 // noteCentre precedes each packet for an emergency destination.
