@@ -1018,5 +1018,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2501 | [An edge's lost link to its core was blamed on the radio](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
 | 2502 | [A source listed drops of calls that had left it](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
 | 2503 | [A UE's move that no log had was missing from its history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestEveryMoveIsInItsHistory` |
-| 2504 | [A thawed source outran its receiver's window, and the target's repeat was taken again](histories-say-what-was-witnessed.md#faults-about-a-handover) | **Open** | Seed 19 of `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
+| 2504 | [A thawed source outran its receiver's window, and the target's repeat was taken again](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestAThawedSourcesBacklogDoesNotHaveItsTargetsRepeatTakenTwice` |
 | 1804 | [Lost data had no line in a history](histories-say-what-was-witnessed.md#lost-data) | Fixed | `TestAHistoryHasTheDataThatWasLost` |

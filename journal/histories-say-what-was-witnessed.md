@@ -80,7 +80,7 @@ Not chosen: a stalled edge could skip a number, so that receivers see a gap. Tha
 
 The three handovers that the checks of level 5 missed were of native phones, before the fix of 1803, and cannot be traced now. The checks of level 6 missed none in about 5,500 events. But the test of 1803 had never played standard UEs, and those lacked 6 moves of 5,580 (2503): what a phone had yet to report stayed at the edge that it left. It now goes with the UE, and none of 5,532 is missing.
 
-The test also found 2504. The source took a backlog of 200 frames after it had sent its last state, which had one earlier frame to repeat. To the receiver that number was too old under a later epoch, which is its sign of a former owner's leap.
+The test also found 2504. The source took a backlog of 200 frames after it had sent its last state, which had one earlier frame to repeat. To the receiver that number was too old under a later epoch, which is its sign of a former owner's leap. A source in doubt now stays within the receiver's window of that state. It rests on the rule that already guards NAS: uplink 50 ms after a cancel shows that the UE has stayed. To mark repeats for the last receiver would need no such rule, but a packet's first byte has no bit left.
 
 ## Lost data
 

@@ -51,6 +51,7 @@ func (p *phone) noteSent(class frame.Class, packets int) {
 		return
 	}
 	p.relayed.sent[class] += frame.Number(packets)
+	p.relayed.lead.numbers[class] += frame.Number(packets)
 	if p.relayed.sent[class] >= skippedPackets[class]/2 {
 		p.outdate()
 	}

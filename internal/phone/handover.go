@@ -42,6 +42,7 @@ type handover struct {
 	doubtUntil mono.Time
 	// sharedEpoch is the latest under which another edge may have taken packets: the one that this phone came from, or one that has been sent its last state.
 	sharedEpoch session.Epoch
+	lead        lead
 }
 
 func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
@@ -89,6 +90,9 @@ func (b *Beam) Freeze(now mono.Time, i Index) {
 func (b *Beam) LastState(now mono.Time, i Index, recent bool) []byte {
 	p := b.at(now, i)
 	p.relayed.sharedEpoch = p.epoch
+	if recent {
+		p.lendRecent()
+	}
 	last := lastState{unproven: p.lendUnproven()}
 	last.state = p.snapshot(func() []byte { return p.appendState(make([]byte, 0, usualStateBytes), now, recent) })
 	return wire.Append(nil, &last)
@@ -131,6 +135,9 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 func (b *Beam) Doubt(now mono.Time, i Index, until mono.Time) {
 	p := b.at(now, i)
 	p.relayed.doubtUntil = until
+	if until == 0 && !p.frozen() {
+		p.relayed.lead = lead{}
+	}
 	p.takeKept()
 }
 

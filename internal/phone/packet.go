@@ -175,6 +175,9 @@ func (p *phone) stamp(ip session.Packet) *sent {
 	if class == frame.Voice && p.wallet.profile.Service.NarrowsVoice() && exemption == session.Charged && !p.planTakesForVoice(ip) {
 		class = frame.Data
 	}
+	if p.leadsTooFar(class) {
+		return nil
+	}
 	if !p.maySend(to, class, ip, exemption) {
 		to.Far = ip.Destination() // a flow to a gateway is for many addresses, and its Closes may not get through to the first
 		return nil

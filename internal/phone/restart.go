@@ -56,6 +56,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 		p.inheritLent(books.lent, from.Reopen)
 	}
 	if from.Frozen {
+		p.relayed.lead = lead{true, skippedPackets}
 		p.relayed.sharedEpoch = p.epoch
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
 	}

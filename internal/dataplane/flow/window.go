@@ -30,6 +30,15 @@ func NewLongWindow() Window { return Window{long: new([longWords]uint64)} }
 // Packets returns how far behind the highest number a packet may still be taken.
 func (w *Window) Packets() frame.Number { return frame.Number(w.ring().Reach()) }
 
+// Reach returns the Packets of an Inbound's window for a class.
+func Reach(class frame.Class) frame.Number {
+	words := frame.Number(shortWords)
+	if class == frame.Data {
+		words = longWords
+	}
+	return (words - 1) * 64
+}
+
 func (w *Window) ring() replay.Ring {
 	if w.long != nil {
 		return w.long[:]
