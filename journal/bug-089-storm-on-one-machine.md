@@ -102,3 +102,15 @@ No message goes to a peer that is down. With three replicas, a detour through th
 **Tried:** the same for every peer. Calls then went back too soon to an anchor replica that kept stalling, and `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` failed 2 seeds of 10.
 
 **Test.** `TestASlowLogTakesNoRepeatOfWhatIsOnItsWay`. `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.
+
+## Bars pass the log
+
+A replica now [fetches its profiles](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits) when its log is a second behind. `starved-shard.yaml` with 14 rivals, six runs of each build, in turn on 32 processors that played six labs at once:
+
+| | slowest bar, s | bars late, of 100 | runs that broke `atomic_handover` |
+|---|---|---|---|
+| 0.7.0 | 8.2 to 19.0 | 40 to 100 | 0 |
+| With the priority queue and that | 1.6 to 2.0 | 0 | 3, by 2, 3 and 202 handovers |
+
+Those handovers waited for over 5 s, and lost nothing. 0.7.0's waited longer, and stranded twice as many phones, but the checker excuses a shard that has no leader.
+**Not built:** priority for a ticket that has gone unanswered. Thousands of phones would all have it, and votes would wait behind them again.

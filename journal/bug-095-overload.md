@@ -120,3 +120,20 @@ Row 4 has no test. The second test plays row 7, but was not run without that row
 **Cost of the earlier changes.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move. The shipped storms have not been timed against these changes.
 
 **Test.** `TestAShardThatIsOfferedFourTimesItsCallsKeepsItsPromises`, `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.
+
+## Why emergency calls seemed worse than in 0.7.0
+
+`starved-shard.yaml` ran twelve times with each build, in turn, six labs at once on 32 processors. That starves it more than a quiet machine does. Each emergency call's record was then read, and not only its verdict.
+
+| | runs with an unclear emergency call | runs in which one's first frame took over 300 ms | settled calls dropped, of 400 |
+|---|---|---|---|
+| 0.7.0 | 2 | 7 | 0 to 373, median 139 |
+| Level 6 | 11 | 11 | 56 to 400, median 364 |
+
+**Part of the difference is the checker's.** Since c45ab745 it counts an emergency caller's silences whatever its entitlement. 0.7.0's called all ten calls clear in five runs whose first frames took 308 to 469 ms.
+
+**Most such calls lose no frame.** Their first uplink is late. The lab's callers dial as they attach, so the first frame waits for the phone's Ask and the gateway's Use, and then for itself: three passes through a queue of over 100 ms. Emergency packets are never shed, but they wait with the rest.
+
+**Level 6 also drops more settled calls at that load, and that is not traced.** The two builds' profiles are alike. A guess: its shard keeps its leader and answers READY at once, so handovers keep coming where 0.7.0's timed out.
+
+**Not built:** the priority queue for emergency packets. A disaster has thousands of those, and votes would wait behind them.
