@@ -136,6 +136,15 @@ func TestAfterAnUpgradeATextWaitsOnlyUntilTheOldCoresAreHeard(t *testing.T) {
 	h.b.requireMailbox(bob, "a", "b", "d")
 }
 
+// Bug 2636.
+func TestAnOldCoresCopyOfATextThatHasGoneOutIsNotReported(t *testing.T) {
+	h := servedHomes(t, false)
+	h.requireSaved(7, 1, text.Part{Body: "a"})
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.b.requireMailbox(bob, "a")
+	h.a.requireMailbox(ann)
+}
+
 func TestAPassedTextOfAnOldCoreThatWasNotAskedIsReported(t *testing.T) {
 	h := servedHomes(t, false)
 	h.requireSaved(7, 2, text.Part{Body: "b"})

@@ -101,7 +101,7 @@ func (s *State) hand(h *text.Handed, isSaved bool) {
 	}
 	switch {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
-		s.late(sender, a, &part)
+		s.late(sender, a, run, &part)
 	case a.isEarly(id):
 		if s.atLevel(level.V5) && h.Part.Anew && !s.home.HasSession(h.Part.Earlier) { // a sealed copy cannot say that
 			s.giveUp(sender, a, id)
@@ -186,15 +186,15 @@ func (s *State) giveUp(sender text.Party, a *account, through text.ID) {
 }
 
 // late takes a part whose turn has passed. Unless it was given up, it is a repeat.
-// That is not sure of one from a core that the home did not ask: it first dealt with the home after the upgrade, and had yet to hear of that.
-func (s *State) late(sender text.Party, a *account, part *arrival) {
+// Level 6 waits for no part, and may pass one at a core that the home did not ask: it first dealt with the home after the upgrade.
+func (s *State) late(sender text.Party, a *account, r *run, part *arrival) {
 	switch {
 	case part.isVoid():
 	case a.unfinished != nil && slices.Contains(a.skipped, part.Part.ID):
 		i := slices.Index(a.skipped, part.Part.ID)
 		a.skipped = slices.Delete(a.skipped, i, i+1)
 		s.conclude(s.compose(sender, []arrival{*part}), text.Overtaken)
-	case !s.AwaitsOldCores():
+	case part.Part.ID.Number <= r.lastPassed:
 		s.conclude(s.compose(sender, []arrival{*part}), text.Unconfirmed)
 	}
 }
