@@ -3,7 +3,7 @@
  *
  * transfer.pml takes a phone to be in one place. Here two edges hold one phone for a while. The source may cancel though the UE has gone,
  * any message between them may be late, either may restart, and a source may be dishonest. The cores are left out: an edge wakes a grant
- * by itself, and the home hears of that later. */
+ * by itself, and the home hears of that later. departures.pml has the gNBs' part, and the credit. */
 #include "check.h"
 
 bit one_sealer, no_take_back, keeps_ue, each_once, delivered, exact_bill;
@@ -14,11 +14,12 @@ bit one_sealer, no_take_back, keeps_ue, each_once, delivered, exact_bill;
 #define R_DOUBT        4 /* breaks keeps_ue: a source that has thawed seeks no new epoch until it knows that the UE is there */
 #define R_LATE_CANCEL  5 /* breaks keeps_ue: a target that has committed ignores a cancel */
 #define R_FORGET       6 /* breaks each_once: without the last state, the target refuses every packet that the source may have taken */
-#define R_SEND_BACK    7 /* breaks delivered: uplink that the source has forwarded is sent by the source only if the target sends it back */
+#define R_SEND_BACK    7 /* breaks each_once: uplink that the source has forwarded is sent by the source only if the target sends it back */
 #define R_SKIP         8 /* breaks delivered: without the last state, the target skips the numbers that the source may have used */
 #define R_FREEZE       9 /* breaks exact_bill: the source takes nothing once it has sent its last state */
 #define R_THAW_BRANCH 10 /* breaks exact_bill: a source that thaws counts its downlink in a new branch */
 #define R_LOST_BRANCH 11 /* breaks exact_bill: and so does a target that lacks the last state */
+#define R_KEEP_EPOCH  12 /* breaks keeps_ue: a source that has told the UE to go serves it on, but seeks no new epoch */
 
 #ifndef MOVES
 #define MOVES 2
@@ -31,7 +32,7 @@ bit one_sealer, no_take_back, keeps_ue, each_once, delivered, exact_bill;
 #define AIR 2
 #define SKIPPED 3
 
-mtype = { SERVING, ASKED, FROZEN, DEPARTED, NONE, STAGED, COMMITTED, PREPARE, PREPARED, REJECTED, LAST, UPLINK, CANCEL, COMMIT };
+mtype = { SERVING, ASKED, LENT, FROZEN, DEPARTED, NONE, STAGED, COMMITTING, COMMITTED, PREPARE, PREPARED, REJECTED, LAST, UPLINK, CANCEL, COMMIT };
 
 /* What an edge has of the phone. */
 typedef Phone {
@@ -57,8 +58,8 @@ byte onN3, branches, bill[5]; /* the greatest reading of each branch */
 mtype source = SERVING, target = NONE;
 Phone at[2], last;
 byte next[2]; /* the later epoch whose secret an edge has */
-byte move, targetMove, commanded;
-bit doubts, hasLast;
+byte move, targetMove, commanded, askedUnder;
+bit doubts, hasLast, stated;
 byte sealing; /* the epoch that T has woken */
 bit keptUplink, forwarded; /* the one packet that reaches a frozen source: at the target, and ever */
 
@@ -136,9 +137,15 @@ inline cancel() {
 		doubts = KEPT(R_DOUBT);
 		when(KEPT(R_THAW_BRANCH), newBranch(S));
 		when(forwarded && !KEPT(R_SEND_BACK), sendUp(S, 1))
+	:: source == LENT -> doubts = KEPT(R_DOUBT)
 	:: else
 	fi;
 	source = SERVING
+}
+
+inline freeze(attempt) {
+	source = FROZEN; stated = 1;
+	toTarget ! LAST(attempt, at[S])
 }
 
 inline dropTarget() {
@@ -153,7 +160,7 @@ inline reject() {
 }
 
 inline commit() {
-	radio = T; target = COMMITTED;
+	target = COMMITTED;
 	if
 	:: hasLast -> when(last.epoch != at[T].epoch, next[T] = 0); copy(at[T], last)
 	:: else ->
@@ -164,13 +171,13 @@ inline commit() {
 	if
 	:: next[T] > at[T].epoch -> wake(T); sealing = at[T].epoch
 	:: else -> next[T] = 0
-	fi;
-	toSource ! COMMIT(targetMove)
+	fi
 }
 
-#define SENDS(edge) (edge == S && (source == SERVING || source == ASKED) || edge == T && target == COMMITTED && at[T].epoch == sealing)
+#define SERVES (source == SERVING || source == ASKED || source == LENT)
+#define SENDS(edge) (edge == S && SERVES || edge == T && target == COMMITTED && at[T].epoch == sealing)
 #define TAKES(edge) (SENDS(edge) || edge == S && source == FROZEN && !KEPT(R_FREEZE))
-#define SEEKS (dishonest && source != NONE || (source == SERVING || source == ASKED) && !doubts)
+#define SEEKS (dishonest && source != NONE || SERVES && !doubts && (source != LENT || !KEPT(R_KEEP_EPOCH)))
 
 active proctype world() {
 	mtype kind;
@@ -196,9 +203,12 @@ active proctype world() {
 	:: d_step { keptUplink && SENDS(T) -> keptUplink = 0; sendUp(T, 1) }
 
 	/* The source's gNB. It may cancel at any time, wherever the UE is. */
-	:: d_step { source == SERVING && moves < MOVES && len(toTarget) < 3 -> moves++; move = moves; source = ASKED; toTarget ! PREPARE(move, at[S]) }
-	:: d_step { source == ASKED || source == FROZEN -> cancel() }
-	:: d_step { radio == AIR && source != DEPARTED && source != FROZEN && source != NONE -> radio = S }
+	:: d_step { source == SERVING && moves < MOVES && len(toTarget) < 3 -> moves++; move = moves; askedUnder = at[S].epoch; source = ASKED; toTarget ! PREPARE(move, at[S]) }
+	:: d_step { source == ASKED || source == LENT || source == FROZEN -> cancel() }
+	:: d_step { radio == AIR && (source == SERVING || source == ASKED) -> radio = S }
+	/* The UE leaves in its own time, and the gNB need not say so. */
+	:: d_step { radio == S && source == LENT -> radio = AIR }
+	:: d_step { radio != S && source == LENT -> freeze(move) }
 
 	/* The source's own core fails it, or it is dishonest. */
 	:: d_step { SEEKS && next[S] == 0 && issued < 4 -> askSecret(S, S) }
@@ -215,14 +225,13 @@ active proctype world() {
 		nempty(toSource) ->
 		toSource ? kind, which;
 		if
-		:: kind == PREPARED && source == ASKED && which == move && radio == S ->
-			source = FROZEN; radio = AIR; commanded = move;
-			toTarget ! LAST(move, at[S])
+		:: kind == PREPARED && source == ASKED && which == move && radio == S && at[S].epoch == askedUnder ->
+			source = LENT; commanded = move
 		:: kind == REJECTED ->
-			when(which == move && (source == ASKED || source == FROZEN), cancel());
+			when(which == move && (source == ASKED || source == LENT || source == FROZEN), cancel());
 			when(which == commanded, doubts = 0)
-		:: kind == UPLINK && (source == SERVING || source == ASKED) -> sendUp(S, 1)
-		:: kind == COMMIT && source != NONE -> source = DEPARTED
+		:: kind == UPLINK && SERVES -> sendUp(S, 1)
+		:: kind == COMMIT && source != NONE -> when(source == LENT && which == move || !stated, freeze(which)); source = DEPARTED
 		:: else
 		fi;
 		kind = 0; which = 0
@@ -233,10 +242,10 @@ active proctype world() {
 		nempty(toTarget) && len(toSource) < 3 ->
 		toTarget ? kind, which, got;
 		if
-		:: kind == PREPARE && target != COMMITTED ->
+		:: kind == PREPARE && (target == NONE || target == STAGED) ->
 			when(target == STAGED, reject());
 			target = STAGED; targetMove = which; copy(at[T], got)
-		:: kind == LAST && target == STAGED && which == targetMove -> hasLast = 1; copy(last, got)
+		:: kind == LAST && (target == STAGED || target == COMMITTING) && which == targetMove -> hasLast = 1; copy(last, got)
 		:: kind == UPLINK && which == targetMove -> keptUplink = 1
 		:: kind == CANCEL && which == targetMove && (target == STAGED || !KEPT(R_LATE_CANCEL)) ->
 			promise(keeps_ue, target == STAGED);
@@ -247,7 +256,8 @@ active proctype world() {
 	}
 	:: d_step { target == STAGED && next[T] == 0 && len(toSource) < 3 -> askSecret(T, T); when(next[T] != 0, toSource ! PREPARED(targetMove)) }
 	:: d_step { target == STAGED && len(toSource) < 3 -> reject() }
-	:: d_step { target == STAGED && radio == AIR && commanded == targetMove -> commit() }
+	:: d_step { target == STAGED && radio == AIR && commanded == targetMove -> radio = T; target = COMMITTING; toSource ! COMMIT(targetMove) }
+	:: d_step { target == COMMITTING -> commit() }
 	:: d_step { target == COMMITTED && at[T].epoch != sealing && issued < 6 -> askSecret(T, T); when(next[T] != 0, wake(T); sealing = at[T].epoch) }
 
 	/* The target's own core fails it, perhaps before the home has heard of the commit. It takes refuge at the source's (bug 1822). */

@@ -1,0 +1,37 @@
+# The source serves until the UE has left
+
+**The problem.** A source edge froze a UE's phone at Handover Command. In a conditional handover (TS 38.300 16.14.3.2.2) the UE has that command seconds before it leaves, so every call dropped (1826), and a frozen phone heard of no bar (2265). A UE with little credit was frozen earlier still (1824).
+
+## The plan that did not survive its model
+
+The plan was never to freeze. The target would count on its own from Handover Notify, within a slice of the credit, and the source would hand in its counts afterwards. The flow's numbers were to tell the two edges' frames apart.
+
+They can do that for the bill, afterwards. They cannot do it for the ear. At Handover Notify the target has a copy of frame *n*, and must choose at once. If the source's copy came a few milliseconds sooner, the UE has heard it. If it came later, the UE has not. Nothing at the target differs between the two, since no edge is told when a conditional UE will leave. So the target doubles frames, or it skips by a clock, which loses some and still doubles one after a stall. `spec/run departures WAIT` shows it.
+
+Leasing numbers in advance does not help. The source would have to stay a round trip ahead, and the target would wait that long for a frame that is surely its own.
+
+So **one word from the source, sent after the UE has left, lies in every gap that is exact.** The last state is that word, and it brings the books along for nothing. What was wrong was only when it was sent.
+
+## The design
+
+| step | the source |
+|---|---|
+| Handover Command | *Lends* the UE, and serves on. It seeks no new epoch, seals no NAS message, and spends only the slice of credit that the target has confirmed. |
+| Each checkpoint | Sends the target a new copy. That carries a new slice once half of the last is spent, or the balance has been set. |
+| Uplink RAN Status Transfer | Freezes, and sends the last state. The standard has the gNB send that message when it has frozen the UE's radio bearers itself. |
+| The target's word of Handover Notify | Does so if it has not yet, since a gNB may omit that message. |
+
+No message to or from a node changes.
+
+**What is on N3 as the UE leaves.** Only the source gNB knows which packets those are, and data forwarding is how it says so.
+
+- Where the gNBs forward, the source edge asks for the voice flow too, even if the target gNB has declined that. The target edge sends those frames on the ordinary tunnel, so nothing waits for an end marker. They are billed at the source, and heard once.
+- OpenAirInterface and PacketRusher forward nothing. There the downlink pauses for 100 ms at the command. An ordinary UE has left by then, and loses nothing. A conditional one hears that pause, and may miss what is on N3 as it leaves, as under any core.
+
+**What the model found.** A source could pass its slice, be given a new balance, and so count as within its slice again. A target with only the first copy then spent the old balance twice. The earlier code had that fault too. The command now waits for a slice of the new balance.
+
+| option | why not |
+|---|---|
+| Freeze at the command, and thaw if the UE stays | The thaw needs the target's consent, so a conditional call is silent for a patience and a round trip, and drops if the crosslink is out. |
+| Read the time window in the transparent container | It is optional, it needs a wall clock, and it gives a window and not an instant. |
+| Count the source's packets against the PDCP COUNT of the status transfer | Voice bearers have none. |
