@@ -1,7 +1,9 @@
 package nr
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/free5gc/ngap/ie"
@@ -15,9 +17,20 @@ type move struct {
 	// From when the UE has been told to go, forward takes its downlink, and end takes each end marker.
 	forward func(b *bearer, qfi uint8, packet []byte)
 	end     func(b *bearer)
+	// listed has the QoS flows that the command says to forward, by session.
+	listed map[int64][]int64
 	// A conditional UE leaves some time after its command. ended has the bearers whose end markers come meanwhile.
 	conditional bool
 	ended       []*bearer
+}
+
+func (m *move) lists(b *bearer, qfi uint8) bool {
+	return slices.Contains(m.listed[b.session.Value], int64(qfi))
+}
+
+// handsBack reports whether a flow is forwarded only as far as the edge, since the target has declined it.
+func (m *move) handsBack(b *bearer, qfi uint8) bool {
+	return m.lists(b, qfi) && !m.target.keepsOrderOf(qfi)
 }
 
 // Ending is how a handover goes once the source gNB has its HandoverCommand.
@@ -146,15 +159,19 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 func (r *rrc) execute(m *ngap.HandoverCommand) {
 	g, mv := r.gnb, r.move
 	forwarding := map[int64]tunnel{}
+	mv.listed = map[int64][]int64{}
 	if list := m.PDUSessionResourceHandoverList; list != nil {
 		for _, item := range list.List {
 			var t ie.HandoverCommandTransfer
 			g.unpack(*item.HandoverCommandTransfer, &t)
 			forwarding[item.PDUSessionID.Value] = tunnelOf(t.DLForwardingUPTNLInformation)
+			for _, flow := range cmp.Or(t.QosFlowToBeForwardedList, &ie.QosFlowToBeForwardedList{}).List {
+				mv.listed[item.PDUSessionID.Value] = append(mv.listed[item.PDUSessionID.Value], flow.QosFlowIdentifier.Value)
+			}
 		}
 	}
 	mv.forward = func(b *bearer, qfi uint8, packet []byte) {
-		if to, ok := forwarding[b.session.Value]; ok && mv.target.keepsOrderOf(qfi) {
+		if to, ok := forwarding[b.session.Value]; ok && mv.lists(b, qfi) {
 			g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
 		}
 	}

@@ -124,9 +124,11 @@ func (b *bearer) downlink(teid uint32, qfi uint8, packet []byte) {
 		r.gnb.network.fault("gNB %d: a packet on QoS flow %d, which is not set up", r.gnb.ID, qfi)
 	}
 	left := r.move != nil && r.move.forward != nil
-	if left && r.move.conditional && r.gnb.OnStray != nil {
+	switch {
+	case left && (r.move.conditional || r.move.handsBack(b, qfi)) && r.gnb.OnStray != nil:
 		r.gnb.OnStray(packet)
-	} else if r.gnb.OnDownlink != nil {
+	case left && r.move.handsBack(b, qfi): // it is delivered only when the target takes it
+	case r.gnb.OnDownlink != nil:
 		r.gnb.OnDownlink(r.ue, qfi, packet)
 	}
 	switch {

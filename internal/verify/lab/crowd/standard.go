@@ -70,6 +70,9 @@ func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.S
 	if !c.readDownlink(&pkt, ip) {
 		return
 	}
+	if _, isStray := c.standard.strays[pkt.note]; isStray { // the edges have brought it here from the gNB that its UE has left
+		return
+	}
 	from, carried := stamp(phone.Index(pkt.to))
 	first := c.standard.isFirst(&pkt)
 	c.creditSender(now, carriage{carried, 0}, &pkt, first)
