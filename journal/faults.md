@@ -924,7 +924,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1911 | [Traffic paused at an expiry that left little credit](rating-versions.md#bug-1911-the-pause-at-an-expiry) | Fixed, but after a rescue or two changes in one cut | `TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit` |
 | 2055 | [A source edge that was cut off from its core too let a UE overdraw, and any absent core kept its slice](reserved-slices.md#bug-2055-the-wrong-witness) | Fixed; a cut of over 10 minutes is a limit | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffFromItsOwnCoreToo` |
 | 999 | [Credit was held after a rescue](bug-999-credit-is-held-after-a-rescue.md#at-level-6) | Fixed for an edge that restarts, and for uplink that arrived. Two parts are limits. Uplink to a phone that never arrived is **open** | `TestARescuedUEHasNothingHeldForWhatAnotherHasTaken` |
-| 2265 | [A bar took 5.4 s beside conditional handovers](a-lab-that-can-give-a-verdict.md#tried-on-one-machine) | **Open** | None |
+| 2265 | [A bar took 5.4 s beside conditional handovers](serving-until-the-ue-leaves.md#what-the-tests-found) | Fixed: the source ends that handover | `TestAUEThatHasItsCommandIsDeregisteredSoonAfterItsBar` |
+| 1826 | [A call dropped in a conditional handover](serving-until-the-ue-leaves.md) | Fixed | `TestACallLosesNoFrameInAConditionalHandover` |
+| 2540 | [A target's spare grant was given back while it waited for its UE](serving-until-the-ue-leaves.md#what-the-tests-found) | Fixed | `TestACallMayLeaveLongAfterItsCommand` |
 | 507 | [A call dropped if an edge was killed in mid-handover](handovers-as-records.md) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 2074 | A path switch was lost with a killed edge. The association now outlives the process, so the successor reads the request. | Fixed | The same, over Xn |
 | 2230 | [Forwarded packets that a takeover delays are lost, and billed](handovers-as-records.md#forwarded-packets) | A [limit](../docs/reference/limits.md#billing) | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |

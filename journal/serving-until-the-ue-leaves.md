@@ -21,7 +21,7 @@ So **one word from the source, sent after the UE has left, lies in every gap tha
 | Uplink RAN Status Transfer | Freezes, and sends the last state. The standard has the gNB send that message when it has frozen the UE's radio bearers itself. |
 | The target's word of Handover Notify | Does so if it has not yet, since a gNB may omit that message. |
 
-No message to or from a node changes.
+No message to or from a node changes its form.
 
 **What is on N3 as the UE leaves.** Only the source gNB knows which packets those are, and data forwarding is how it says so.
 
@@ -35,3 +35,9 @@ No message to or from a node changes.
 | Freeze at the command, and thaw if the UE stays | The thaw needs the target's consent, so a conditional call is silent for a patience and a round trip, and drops if the crosslink is out. |
 | Read the time window in the transparent container | It is optional, it needs a wall clock, and it gives a window and not an instant. |
 | Count the source's packets against the PDCP COUNT of the status transfer | Voice bearers have none. |
+
+## What the tests found
+
+- **A spare grant lasted 5 s (2540).** A UE that left later woke a grant that had gone, and its call was silent for 620 ms. Giving every edge's spare 30 s cured that, and failed 11 of 500 seeds of `TestEdgeSeeds`: the spares of failed handovers outlasted the time in which a federation must come to rest. The target now tells its core each second that it still waits, which also keeps the anchor copying voice.
+- **Hearing of a bar was not enough (2265).** Packets stopped at once, but a bar must also deregister the UE, and a source that has lent it may seal no NAS message. The lab saw 5.5 s. The source now cancels such a handover at its target, and deregisters the UE once that has given it back. A UE that leaves just then finds no context, and is paged.
+- **Halves of the credit never end.** Near its end each slice would be used up before the next was confirmed, so the last 16 kB go whole.

@@ -66,7 +66,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 }
 
 func (e *Edge) awaitArrival(u *ue) {
-	e.after(&u.arrival.conn.timer, prepareWait+moveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
+	e.after(&u.arrival.conn.timer, prepareWait+leaveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
 }
 
 // targetReady takes HandoverRequestAcknowledge.

@@ -16,9 +16,12 @@ import (
 //	source gNB              source side        target side         target gNB
 //	HandoverRequired   ->   depart      -- request -->  prepare       ->  HandoverRequest
 //	HandoverCommand    <-   command     <-- ready ----  targetReady   <-  HandoverRequestAcknowledge
-//	RANStatusTransfer  ->               -- status --->                ->  RANStatusTransfer
+//	RANStatusTransfer  ->   freeze      -- status --->                ->  RANStatusTransfer
 //	forwarded packets  ->               -- forwarded >                ->  forwarded packets
 //	end marker, release <-  left        <-------------  arrived       <-  HandoverNotify
+//
+// In a conditional handover (TS 38.300 16.14.3.2.2) the UE leaves seconds after its command, and no edge is told which kind this is. So the
+// source serves on until its gNB's status transfer, or the target's word of the UE's arrival. spec/departures.pml is the model.
 //
 // The context that the request carries is final: nothing changes it while the departure lasts, and whatever must change it
 // ends the departure first. So a source that dies after its HandoverCommand has left the target all that NAS needs.
@@ -33,14 +36,21 @@ type departure struct {
 	idle      bool       // there is no gNB in it: see idlemove.go
 	local     bool       // the target is this edge's too
 	direct    bool       // forwarded packets go straight from gNB to gNB
-	commanded bool       // the UE has been told to go. From here its downlink is kept for the target.
+	commanded bool       // the UE has been told to go
+	paused    bool       // see commandPause
+	frozen    bool       // it has left. From here its downlink is the target's.
 }
 
-// A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.
+// A target has prepareWait to get ready. The UE has leaveWait to leave, and then moveWait to reach it. All are beyond the gNB's own timers.
 const (
 	prepareWait = 5 * time.Second
+	leaveWait   = 20 * time.Second
 	moveWait    = 10 * time.Second
 )
+
+// commandPause is how long downlink waits at the command, unless the gNBs forward all of it. An ordinary UE is known to have left by then,
+// so nothing is sent after it in vain. A conditional one's call survives that.
+const commandPause = 100 * time.Millisecond
 
 // depart takes HandoverRequired (TS 38.413 8.4.1).
 func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
@@ -93,23 +103,56 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 		return
 	}
 	e.proxy.ExpectStragglers(u.phone)
-	d.commanded = true
-	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
-	e.steer(u)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
+	d.commanded, d.paused = true, !forwardsAll(c, u, command.Forwarding)
+	e.awaitMove(u)
+	e.steer(u)
 	for n := range ready.notAdmitted.All() {
 		command.Released = append(command.Released, u.sessions[n].id)
 	}
 	e.send(c, command)
 }
 
+// awaitMove sets the timer of a UE that has been told to go.
+func (e *Edge) awaitMove(u *ue) {
+	switch d := u.departure; {
+	case d.frozen:
+		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
+	case d.paused:
+		e.after(&u.timer, commandPause, func() {
+			d.paused = false
+			e.awaitMove(u)
+			e.steer(u)
+		})
+	default:
+		e.after(&u.timer, leaveWait, func() { e.neverArrived(u) })
+	}
+}
+
+// holdsDownlink reports whether a UE may be between two gNBs. d may be nil.
+func (d *departure) holdsDownlink() bool { return d != nil && (d.paused || d.frozen) }
+
+// freeze stops serving a UE that has been told to go, once it has left.
+func (e *Edge) freeze(u *ue) {
+	d := u.departure
+	if d == nil || !d.commanded || d.frozen {
+		return
+	}
+	d.frozen = true
+	if !d.local {
+		e.proxy.Freeze(e.now, u.phone)
+	}
+	e.awaitMove(u)
+	e.steer(u)
+}
+
 // A target that has fallen silent may only have stalled. A UE that is still served waits stallWait for it, and looks every stallPoll.
 const stallWait, stallPoll = 400 * time.Millisecond, 20 * time.Millisecond
 
-// awaitsTarget puts off the command of a UE whose target is silent, and reports whether it has.
+// awaitsTarget puts off the command of a UE whose target lags, and reports whether it has.
 func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {
 	d := u.departure
-	if !e.proxy.TargetIsSilent(u.phone) || e.proxy.IsFrozen(u.phone) {
+	if !e.proxy.TargetLags(u.phone) {
 		return false
 	}
 	d.givesUpAt = cmp.Or(d.givesUpAt, e.now.Add(stallWait))
@@ -123,14 +166,22 @@ func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {
 // lend lets a departure's target use the UE. This edge seals nothing more under its key, unless the target gives it back.
 // It reports false if the departure is about to fail.
 func (e *Edge) lend(u *ue) bool {
-	frozen := e.proxy.Freeze(e.now, u.phone, nil)
+	lent := e.proxy.Lend(e.now, u.phone)
 	u.lentTo = e.proxy.LentTo(u.phone)
-	return frozen
+	return lent
 }
 
-// transferStatus passes on the source gNB's PDCP counts (TS 38.413 8.4.6). They may come after the UE has reached the target.
+// transferStatus passes on the source gNB's PDCP counts (TS 38.413 8.4.6), which it sends when it has stopped serving the UE.
+// They may come after the UE has reached the target.
 func (e *Edge) transferStatus(c *connection, container []byte) {
 	e.noteTarget(c, &statusNote{container})
+	switch u := c.ue; {
+	case u == nil || u.conn != c:
+	case u.departure != nil:
+		e.freeze(u)
+	case e.isToBeDismissed(u): // it has been recalled too late, and must be paged
+		e.release(c, n2.FailureInTarget)
+	}
 }
 
 // noteTarget sends a note from a connection whose UE has been told to go.
@@ -206,7 +257,7 @@ func (e *Edge) targetGaveUp(u *ue, cause n2.Cause) {
 }
 
 // failDeparture ends a handover that the UE has not yet been told of, and tells its gNB. After that only the gNB's cancel, the target's
-// refusal or moveWait ends one, since NGAP has no way to call a UE back.
+// refusal or a timer ends one, since NGAP has no way to call a UE back.
 func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 	if u.departure == nil || u.departure.commanded {
 		return
@@ -224,6 +275,27 @@ func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 // neverArrived takes back a UE that was told to go, and that neither gNB has reported. It is idle here, with its session,
 // and is paged at both.
 func (e *Edge) neverArrived(u *ue) {
+	e.takeBack(u)
+	if u.conn != nil {
+		e.release(u.conn, n2.FailureInTarget)
+		return
+	}
+	e.idle(u)
+}
+
+// recallAfter is ample for an ordinary UE to follow its command.
+const recallAfter = 500 * time.Millisecond
+
+// recallBarred ends the handover of a barred UE that has its command and has not left. It is deregistered once its target has given it back.
+func (e *Edge) recallBarred(u *ue, d *departure) {
+	if u.departure == d && !d.frozen && e.isShutOut(u) {
+		e.takeBack(u)
+		e.stay(u)
+	}
+}
+
+// takeBack ends a handover that the UE has been told of.
+func (e *Edge) takeBack(u *ue) {
 	e.counters[HandoversFailed]++
 	if u.departure.local {
 		u.lastGNB = nil
@@ -231,11 +303,6 @@ func (e *Edge) neverArrived(u *ue) {
 		u.cameFrom, u.hereSince = u.departure.to, e.now
 	}
 	e.abandonDeparture(u)
-	if u.conn != nil {
-		e.release(u.conn, n2.FailureInTarget)
-		return
-	}
-	e.idle(u)
 }
 
 // stay serves a UE again on the connection that it has.

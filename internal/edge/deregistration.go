@@ -85,6 +85,9 @@ func (e *Edge) shutOut(u *ue) {
 		return
 	}
 	e.failDeparture(u, n2.OtherProcedure)
+	if d := u.departure; d != nil && !d.frozen {
+		e.after(&u.barWatch, recallAfter, func() { e.recallBarred(u, d) })
+	}
 	if !u.inHandover() && u.maySeal() { // or else it is told when it has arrived or come back
 		e.noteBar(u)
 		e.tellEnding(u)

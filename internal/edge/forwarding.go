@@ -7,11 +7,15 @@ import (
 
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // Data forwarding (TS 38.300 9.2.3.2.3). The source gNB sends the downlink that it has not delivered to the target gNB:
 // straight there if it says that it can, and otherwise through the edges. Those packets were billed when they were first
 // sent on N3, and are not billed again. An end marker follows the last, so that the target knows when to start on new ones.
+//
+// A target gNB may decline that for the voice flow, whose new frames would wait for the marker. But only the source gNB knows which
+// frames came too late for the UE. So the source edge asks it for those too, and they go to the target gNB as new ones.
 
 // relay is the way from a source connection to the target side, from HandoverCommand until that connection is closed.
 type relay struct {
@@ -24,6 +28,8 @@ type relay struct {
 type relayed struct {
 	here, there n2.TEID
 	ended       bool
+	voiceApart  bool            // the target gNB takes no voice there
+	network     session.Network // if so
 }
 
 // drainWait is the longest that a source gNB is left to forward, once its UE has reached the target.
@@ -65,12 +71,28 @@ func (e *Edge) openRelay(c *connection, u *ue, sessions []n2.SessionForwarding) 
 		f := &sessions[s]
 		if f.Tunnel.Exists() {
 			f.Tunnel = through(f.Tunnel)
+			n, known := u.sessions.find(f.ID)
+			if known && c.tunnels[n].flows.Has(n2.VoiceFlow) && !f.Flows.Has(n2.VoiceFlow) && len(f.DRBs) == 0 {
+				t := &r.tunnels[len(r.tunnels)-1]
+				f.Flows, t.voiceApart, t.network = f.Flows.With(n2.VoiceFlow), true, n
+			}
 		}
 		for i := range f.DRBs {
 			f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel)
 		}
 	}
 	return sessions
+}
+
+// forwardsAll reports whether a source gNB is told to forward every flow of a connection.
+func forwardsAll(c *connection, u *ue, sessions []n2.SessionForwarding) bool {
+	var covered session.Networks
+	for _, f := range sessions {
+		if n, ok := u.sessions.find(f.ID); ok && f.Tunnel.Exists() && c.tunnels[n].flows&^f.Flows == 0 {
+			covered |= n.Set()
+		}
+	}
+	return c.tunnels.active()&^covered == 0
 }
 
 func (e *Edge) closeRelay(c *connection) {
@@ -92,6 +114,10 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	}
 	tunnels := c.relay.tunnels
 	t := &tunnels[slices.IndexFunc(tunnels, func(t relayed) bool { return t.here == n2.TEID(m.TEID) })]
+	if t.voiceApart && m.Type == gtpu.GPDU && n2.QFI(m.QFI) == n2.VoiceFlow {
+		e.noteTarget(c, &missedNote{t.network, m.Payload})
+		return
+	}
 	e.noteTarget(c, &forwardedNote{teid: t.there, datagram: datagram})
 	if m.Type != gtpu.EndMarker || t.ended {
 		return
@@ -111,6 +137,18 @@ func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
 		e.counters[ForwardedPackets]++
 		e.sendN3(c.gnb.tunnel, gtpu.AppendRelayed(e.datagram[:0], uint32(note.teid), note.datagram))
 	}
+}
+
+func (e *Edge) deliverMissed(c *connection, note *missedNote) {
+	if c == nil || !c.tunnels.active().Has(note.network) {
+		return
+	}
+	t, flow := &c.tunnels[note.network], n2.DataFlow
+	if t.flows.Has(n2.VoiceFlow) {
+		flow = n2.VoiceFlow
+	}
+	e.counters[ForwardedPackets]++
+	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(t.downlink.TEID), uint8(flow), note.packet))
 }
 
 // drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at

@@ -47,8 +47,8 @@ func (e *Edge) sendIdle(u *ue) {
 		return
 	}
 	u.departure.commanded = true
+	e.freeze(u)
 	e.stop(&u.paging) // the target pages it, if packets wait
-	e.touch(u)
 	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
 }
 

@@ -21,12 +21,14 @@ type moveKind struct {
 	xn               bool
 	forwards, direct bool // and N3 to the source is so slow that it has packets to forward
 	balance          uint64
+	lingers          time.Duration // the UE, after its command
 }
 
 var moveKinds = []moveKind{
 	{name: "between edges", to: otherEdge, balance: 1 << 30},
 	{name: "forwarding through both", to: otherEdge, forwards: true, balance: 1 << 20},
 	{name: "forwarding directly", to: otherEdge, forwards: true, direct: true},
+	{name: "conditional", to: otherEdge, forwards: true, balance: 1 << 20, lingers: 45 * ms},
 	{name: "within an edge", to: sameEdge, forwards: true, balance: 1 << 20},
 	{name: "over Xn", to: sameEdge, xn: true, balance: 1 << 20},
 }
@@ -117,6 +119,9 @@ func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
 // moveThroughAnOutage hands a new UE over, and reports whether that took so many turns.
 func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struck bool) {
 	p, to := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: kind.balance != 0, BalanceBytes: kind.balance})[0], r.a1), kind.to(r)
+	if kind.lingers > 0 {
+		p.Lingers = func() time.Duration { return kind.lingers }
+	}
 	hangUp, downloads := r.call(p), true
 	var download func()
 	download = func() {

@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{}, &dismissalAsk{}, &dismissalNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{}, &dismissalAsk{}, &dismissalNote{}, &missedNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -43,6 +43,12 @@ type crossedNote struct{ pdu []byte }
 type forwardedNote struct {
 	teid     n2.TEID
 	datagram []byte
+}
+
+// missedNote carries a voice frame that the source gNB has forwarded, for the target gNB's ordinary tunnel.
+type missedNote struct {
+	network session.Network
+	packet  []byte
 }
 
 // idleNote offers an idle UE.
@@ -158,6 +164,11 @@ func (n *forwardedNote) Code(c *wire.Codec) {
 	c.Bytes(&n.datagram)
 }
 
+func (n *missedNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.network)
+	c.Bytes(&n.packet)
+}
+
 func codeCause(c *wire.Codec, cause *n2.Cause) {
 	wire.Int(c, &cause.Group)
 	wire.Int(c, &cause.Value)
@@ -183,5 +194,7 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 		e.takeSMSAnswerNote(u, note)
 	case *forwardedNote:
 		e.deliverForwarded(u.target(), note)
+	case *missedNote:
+		e.deliverMissed(u.target(), note)
 	}
 }

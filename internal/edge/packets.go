@@ -151,8 +151,7 @@ func (e *Edge) steerDownlink(u *ue) {
 		return
 	}
 	e.proxy.ShareAddress(u.phone, u.sessions[session.SOS].exists() && u.sessions[session.SOS].address == u.address)
-	betweenGNBs := u.departure != nil && u.departure.commanded
-	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive || u.conn.gnb.path.down || betweenGNBs {
+	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive || u.conn.gnb.path.down || u.departure.holdsDownlink() {
 		e.proxy.Hold(u.phone)
 		return
 	}

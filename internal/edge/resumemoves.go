@@ -16,6 +16,7 @@ import (
 // handoverRecord is a UE's part in a handover.
 type handoverRecord struct {
 	departs, idle, local, commanded bool
+	paused, frozen                  bool
 	to                              session.NodeID
 
 	arrives bool
@@ -25,7 +26,7 @@ type handoverRecord struct {
 
 // Code implements wire.Coder.
 func (r *handoverRecord) Code(c *wire.Codec) {
-	c.Flags(&r.departs, &r.idle, &r.local, &r.commanded, &r.arrives)
+	c.Flags(&r.departs, &r.idle, &r.local, &r.commanded, &r.arrives, &r.paused, &r.frozen)
 	if r.departs {
 		wire.Int(c, &r.to)
 	}
@@ -43,6 +44,7 @@ func (r *handoverRecord) isIncoming() bool { return r.arrives && !r.departs }
 func (e *Edge) describeHandover(u *ue) (r handoverRecord) {
 	if d := u.departure; d != nil {
 		r.departs, r.idle, r.local, r.commanded, r.to = true, d.idle, d.local, d.commanded, d.to
+		r.paused, r.frozen = d.paused, d.frozen
 	}
 	if a := u.arrival; a != nil {
 		r.arrives, r.crossed = true, a.crossed
@@ -56,7 +58,7 @@ func (e *Edge) describeHandover(u *ue) (r handoverRecord) {
 // recallHandover precedes all else that is done for a restored UE, so that its downlink stays held.
 func (e *Edge) recallHandover(u *ue, r *handoverRecord) {
 	if r.departs {
-		u.departure = &departure{to: r.to, began: e.now, idle: r.idle, local: r.local, commanded: r.commanded}
+		u.departure = &departure{to: r.to, began: e.now, idle: r.idle, local: r.local, commanded: r.commanded, paused: r.paused, frozen: r.frozen}
 	}
 	if !r.arrives {
 		return
@@ -80,9 +82,10 @@ func (e *Edge) resumeHandover(u *ue, r *handoverRecord) {
 	case d.commanded && d.idle:
 		e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
 	case d.commanded && u.conn == nil:
+		e.freeze(u)
 		e.after(&u.timer, lostCommandWait, func() { e.neverArrived(u) })
 	case d.commanded:
-		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
+		e.awaitMove(u)
 	case d.idle:
 		e.abandonDeparture(u) // the plan or a fetch moves it again
 	default:
@@ -112,7 +115,8 @@ func (r *relay) code(c *wire.Codec) {
 	wire.List(c, &r.tunnels, func(t *relayed, c *wire.Codec) {
 		wire.Int(c, &t.here)
 		wire.Int(c, &t.there)
-		c.Bool(&t.ended)
+		wire.Int(c, &t.network)
+		c.Flags(&t.ended, &t.voiceApart)
 	})
 }
 

@@ -55,7 +55,8 @@ type rig struct {
 	// mayKeepCopies is set once an edge has lost its records. It cannot withdraw its UEs' copies, so those must expire.
 	mayKeepCopies bool
 	lastLink      edge.Association
-	capture       *capture // of what the edges send, or nil
+	capture       *capture             // of what the edges send, or nil
+	lingers       func() time.Duration // or nil: see nr.UE
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -138,6 +139,7 @@ func (r *rig) provisioned(n int, terms admin.Subscriber) []*phone {
 		r.require(err == nil, "%v", err)
 		terms.IMSI, terms.K, terms.OPc = imsi, [16]byte{1, byte(len(r.phones))}, [16]byte{2}
 		p := &phone{index: uint32(len(r.phones)), UE: r.network.NewUE(imsi, aka.Keys{K: terms.K, OPc: terms.OPc})}
+		p.Lingers = r.lingers
 		p.OnPacket = func(packet []byte) { p.down.hear(r.Now(), packet) }
 		r.phones, put.Subscribers = append(r.phones, p), append(put.Subscribers, terms)
 	}

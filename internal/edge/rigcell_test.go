@@ -21,7 +21,7 @@ type cell struct {
 	site     *site
 	address  netip.Addr
 	link     edge.Association                          // zero while it has none
-	garble   func([]byte) []byte                       // if set, it changes what the gNB sends on N2
+	garble   func([]byte) []byte                       // if set, it changes what the gNB sends on N2, or with nil drops it
 	floods   bool                                      // it has begun connections for no UE, so what it is sent is dropped unread
 	dead     bool                                      // it hears no N3
 	deaf     bool                                      // it hears no N2
@@ -112,7 +112,9 @@ type link struct{ *cell }
 func (l link) N2(_ uint16, b []byte) {
 	s, a := l.site, l.link
 	if l.garble != nil {
-		b = l.garble(b)
+		if b = l.garble(b); b == nil {
+			return
+		}
 	}
 	read := func() { s.take(a, n2.Decode(b)) }
 	s.r.After(hop, func() {

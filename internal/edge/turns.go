@@ -71,7 +71,7 @@ func (e *Edge) waitForPeer(u, peer *ue) mono.Time {
 }
 
 func (e *Edge) commandAt(u *ue, at mono.Time) {
-	if at > e.now && !e.proxy.IsFrozen(u.phone) { // one that is frozen is silent already
+	if at > e.now {
 		e.after(&u.timer, at.Sub(e.now), func() { e.commandAt(u, at) })
 		return
 	}
@@ -79,7 +79,7 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 		peer.turn.notBefore = e.now.Add(turnLength)
 	}
 	d, wait := u.departure, u.voice.spoke.Add(frameWait).Sub(e.now)
-	if u.voice.spoke == 0 || wait <= 0 || e.proxy.IsFrozen(u.phone) {
+	if u.voice.spoke == 0 || wait <= 0 {
 		e.command(u, d.ready)
 		return
 	}

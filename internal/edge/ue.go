@@ -232,7 +232,7 @@ func (e *Edge) disconnected(u *ue) {
 	case !u.registered || u.ending != nil:
 		e.forget(u)
 	case u.departure != nil && u.departure.commanded:
-		// The UE may be at the target by now, so the handover runs its course.
+		e.freeze(u) // it may be at the target by now, so the handover runs its course
 	default:
 		e.abandonDeparture(u)
 		e.idle(u)

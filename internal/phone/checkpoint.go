@@ -89,6 +89,9 @@ func (p *phone) filterChanged() {
 func (p *phone) stepCheckpoint() {
 	switch r := p.relayed; {
 	case r == nil || p.address == 0:
+	case p.wallet.sliceRunsLow():
+		p.wallet.setCeiling()
+		p.outdate()
 	case p.isBetweenIntervals() && p.framesUntilCheckpoint() < reportAfterFrames: // or it would end the next interval
 		p.outdate()
 	case !r.filterDirty:

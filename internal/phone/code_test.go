@@ -25,7 +25,7 @@ var staysBehind = []string{
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.
 	"usageReporter.stalledUntil", "relayed.challenge", "relayed.handover", "relayed.reselection", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
-	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "slice.blindAt", "slice.source", "slice.mark", "books.declines", "phone.quit", "phone.withdrawBy",
+	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "wallet.loan", "slice.blindAt", "slice.source", "slice.mark", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
 	"flows.interval", "phone.inInterval", "flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "exempt.namedAt", "exempt.namedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "flowAccount.settledAt", "troubles.open", "troubles.refusal", "troubles.refusedAt", "troubles.mutedAt", "troubleQueue.tries", "troubleQueue.reportAt", "Outbound.asks", "hosts.shuns",
 	// A fragment that follows its datagram's first across a move counts as a stranger's.

@@ -144,7 +144,7 @@ func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int
 	if stalled && class == frame.Voice && now.Sub(o.closedAt) >= stalledCloseEvery {
 		w.close(host, o)
 	}
-	if stalled || !w.affords(host, bytes) {
+	if stalled || !w.fitsSlice(host, bytes) || !w.affords(host, bytes) {
 		return false
 	}
 	if o.open() == 0 {

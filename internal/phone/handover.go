@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"time"
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
@@ -16,6 +17,8 @@ import (
 //
 //	source                          target
 //	Snapshot  -- a first state -->  Stage: fetches a grant's secret and its offer, and takes neither
+//	Lend: the UE is told to go
+//	          -- later states --->  Refresh
 //	Freeze    -- the last state ->
 //	                                Commit: takes the offer
 //
@@ -33,14 +36,18 @@ const (
 // skippedPackets is left to a source whose last state did not come. A gateway shows skipped voice as lost, so that is few. If it is too few, frames are dropped as copies.
 var skippedPackets = [frame.Classes]frame.Number{frame.Voice: 1 << 8, frame.Data: 1 << 20}
 
+// skippedVoiceLasts is less than a call takes to use those numbers, and more than lies between two of its checkpoints.
+const skippedVoiceLasts = 4 * time.Second
+
 // handover is a relayed phone's state while it moves between two edges.
 type handover struct {
+	lent    bool // at the source: its UE has been told to go, and is served until it does
 	frozen  bool // at the source: it sends nothing, and only passes on its downlink
 	staged  bool // at the target, until the commit
 	offered bool // the staged phone has a genuine offer
-	// doubtUntil is set at a source that has thawed, while it does not know that the target has given up.
+	// doubtUntil is set at a source that has cancelled, while it does not know that the target has given up.
 	doubtUntil mono.Time
-	// sharedEpoch is the latest under which another edge may have taken packets: the one that this phone came from, or one that has been sent its last state.
+	// sharedEpoch is the latest under which another edge may have taken packets: the one that this phone came from, or one that it has been lent to.
 	sharedEpoch session.Epoch
 	lead        lead
 }
@@ -54,7 +61,10 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
 	p := b.at(now, i)
 	p.holdReselection()
-	return p.snapshot(func() []byte { return p.provenState(now) })
+	return p.snapshot(func() []byte {
+		p.wallet.beginLoan()
+		return p.provenState(now)
+	})
 }
 
 // InCall reports whether a phone has lately sent voice.
@@ -75,6 +85,17 @@ func (p *phone) snapshot(take func() []byte) []byte {
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
 }
+
+// Lend follows the command with which a UE may leave at any time. Until Freeze or Thaw its phone is served as before, under its epoch and
+// within its slice of the credit.
+func (b *Beam) Lend(now mono.Time, i Index) {
+	p := b.at(now, i)
+	p.relayed.lent, p.relayed.sharedEpoch = true, p.epoch
+}
+
+// isLent reports whether another edge may go on from a copy of the phone at any moment. The phone then seeks no new epoch, since that
+// would fence the other's.
+func (p *phone) isLent() bool { return p.relayed != nil && p.relayed.lent || p.mayHaveLeft() }
 
 // Freeze stops a relayed phone. Its core is told its counts first, in case its last state is lost.
 func (b *Beam) Freeze(now mono.Time, i Index) {
@@ -115,10 +136,13 @@ func (p *phone) passOn(body []byte) {
 	p.relay.Forward(p.index, body)
 }
 
-// Thaw lets a frozen phone go on. It asks its core for the Status that it may have ignored.
+// Thaw ends a phone's handover at its source. One that was frozen asks its core for the Status that it may have ignored.
 func (b *Beam) Thaw(now mono.Time, i Index) {
 	p := b.at(now, i)
+	p.relayed.lent = false
+	p.wallet.endLoan()
 	if !p.relayed.frozen {
+		p.takeKept()
 		return
 	}
 	p.relayed.frozen, p.relayed.branch = false, p.relayed.branch.Next(b.random.Uint32())
@@ -197,6 +221,32 @@ func (b *Beam) Restage(now mono.Time, state []byte, core session.CoreID, g *Stag
 	return p.index, nil
 }
 
+// Refresh gives a staged phone a later state of its source's, and reports whether that is one.
+func (b *Beam) Refresh(now mono.Time, i Index, state []byte) bool {
+	p := b.at(now, i)
+	later, err := readState(state, now)
+	if err != nil || later.id != p.id || later.epoch != p.epoch {
+		return false
+	}
+	p.takeOver(later)
+	p.inherit()
+	p.leftAt = now
+	return true
+}
+
+// Await is called a few times a second while a staged phone that has its offer waits for its UE. It keeps the beacons of a call's
+// cores coming, so that it knows at its commit whether it must go back. A new profile needs a new offer.
+func (b *Beam) Await(now mono.Time, i Index) {
+	p := b.at(now, i)
+	inCall := p.inCall(p.leftAt)
+	if inCall && p.hasOtherCover() {
+		p.listen()
+	}
+	if r := p.relayed; r.offered && r.offer.Version < p.version {
+		p.sendResume(inCall)
+	}
+}
+
 // takeIn creates a phone from a state that was taken at some time. The caller gives it a step.
 func (b *Beam) takeIn(state []byte, takenAt mono.Time, core session.CoreID) (*phone, error) {
 	p, err := readState(state, takenAt)
@@ -248,8 +298,11 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 	if !p.staged() {
 		return false
 	}
-	if !r.offered {
+	first := !r.offered
+	if first || m.Version > r.offer.Version {
 		r.offer, r.offeredBy, r.offered = new(*m), from, true
+	}
+	if first {
 		p.relay.Offered(p.index)
 	}
 	return true
@@ -258,7 +311,7 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 // OfferedBy returns the shard whose offer a staged phone holds.
 func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phone(i).relayed.offeredBy.Shard() }
 
-// Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from the snapshot.
+// Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from its latest copy.
 // It reports whether it had the last state.
 func (b *Beam) Commit(now mono.Time, i Index, source session.NodeID, last []byte) (whole bool) {
 	p := b.at(now, i)
@@ -273,6 +326,9 @@ func (b *Beam) Commit(now mono.Time, i Index, source session.NodeID, last []byte
 		p.inherit()
 	} else {
 		p.skipPredecessor()
+		for range now.Sub(p.leftAt) / skippedVoiceLasts { // its source has served on, and no later copy has come
+			p.skipUplink()
+		}
 		p.wallet.leaveSlice(p, source, askedUnder, b.cfg.Topology.AtLevel(level.V6))
 	}
 	offered := r.offered

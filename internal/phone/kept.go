@@ -181,7 +181,7 @@ func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []b
 	r := p.relayed
 	contested := (p.wallet.profile.Prepaid || origin.Phone()) && p.mayHaveLeft() // two edges could spend its credit, or bill its sender
 	n, allowed := p.networkOf(packet.Tagged(), packet.Source)
-	if r == nil || !r.holding.Has(n) && !contested {
+	if r == nil || !r.holding.Has(n) && !contested && (packet.Exempt() || p.wallet.fitsSlice(p, packet.Size)) {
 		return false
 	}
 	s := p.sourceOf(origin, packet)

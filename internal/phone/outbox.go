@@ -68,7 +68,7 @@ func (b *Beam) UnsavedParts(i Index) int {
 
 // TakeRefusal reports whether a relayed phone's part has been refused, and if so drops it. Its UE must then get no RP-ACK.
 func (b *Beam) TakeRefusal(now mono.Time, i Index) bool {
-	if t := b.phone(i).texts; t == nil || !t.refused || b.phone(i).frozen() {
+	if t := b.phone(i).texts; t == nil || !t.refused || b.phone(i).frozen() || b.phone(i).relayed.lent {
 		return false
 	}
 	p := b.at(now, i)

@@ -140,7 +140,7 @@ func (p *phone) sealed(r *radio.Reader) bool {
 	if later {
 		secret := p.secretOf(r.Epoch)
 		switch {
-		case p.frozen():
+		case p.frozen() || p.relayed != nil && p.relayed.lent:
 			return false
 		case secret == nil:
 			p.missSecret()

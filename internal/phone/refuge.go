@@ -30,7 +30,7 @@ func (p *phone) addCover(core session.CoreID) {
 
 // mayTurnTo reports whether a phone may ask a core that covers it. One whose UE may be at another edge seeks no new epoch.
 func (p *phone) mayTurnTo(core session.CoreID) bool {
-	return p.relayed == nil || p.relayed.doubtUntil == 0 || core == p.servedBy.Core()
+	return p.relayed == nil || p.relayed.doubtUntil == 0 && !p.relayed.lent || core == p.servedBy.Core()
 }
 
 // IsFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
@@ -38,11 +38,4 @@ func (p *phone) mayTurnTo(core session.CoreID) bool {
 func (b *Beam) IsFleeing(now mono.Time, i Index) bool {
 	p := b.phone(i)
 	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter || p.reselects() && p.relayed.request != 0
-}
-
-// Listen keeps the beacons of a staged call's cores coming, so that it knows at its commit whether it must go back.
-func (b *Beam) Listen(now mono.Time, i Index) {
-	if p := b.at(now, i); p.hasOtherCover() && p.inCall(p.leftAt) {
-		p.listen()
-	}
 }

@@ -217,7 +217,7 @@ func (p *phone) askSecret() {
 	if k.core != p.askedCore() {
 		k.core, k.request, k.askAt = p.askedCore(), 0, 0
 	}
-	if p.now < k.askAt || p.mayHaveLeft() {
+	if p.now < k.askAt || p.isLent() {
 		return
 	}
 	if k.request == 0 {
@@ -245,7 +245,7 @@ func (p *phone) awaitsSecret(from session.NodeID, m *radio.Offer) bool {
 		return false
 	}
 	if m.Grant.Epoch == r.next {
-		return m.Version < r.least || p.mayHaveLeft()
+		return m.Version < r.least || p.isLent()
 	}
 	if m.Grant.Epoch > r.next && !r.offered {
 		r.offer, r.offeredBy = new(*m), from
@@ -264,7 +264,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret, creditIsSafe bool) {
 	r := p.relayed
 	r.request = 0
 	switch {
-	case p.state != searching && !p.reselects() || r.frozen:
+	case p.state != searching && !p.reselects() || r.frozen || r.lent:
 	case m.Cause == session.CauseMovedOn:
 		p.end(m.Cause)
 	case m.Cause == session.CauseSessionGone, r.adopted && !creditIsSafe && (m.Balance > p.version || !p.wallet.covers(session.AmpleCreditBytes)):

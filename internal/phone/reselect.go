@@ -45,7 +45,7 @@ func (b *Beam) Reselect(now mono.Time, i Index, core session.CoreID) { b.at(now,
 
 func (p *phone) reselect(core session.CoreID) {
 	r := p.relayed
-	inHandover := r.frozen || p.mayHaveLeft() || p.now < r.reselection.notBefore
+	inHandover := r.frozen || p.isLent() || p.now < r.reselection.notBefore
 	if p.state != served || p.reselects() || inHandover || core != p.node.Core() && p.hopeless(core) {
 		return
 	}

@@ -186,7 +186,7 @@ func (p *phone) askToResume() {
 }
 
 func (p *phone) sendResume(inCall bool) {
-	if !p.mayHaveLeft() {
+	if !p.isLent() {
 		p.clearToLegs(inCall, p.resumeRequest(inCall))
 	}
 }

@@ -9,24 +9,22 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A prepaid UE goes on spending at its source after the snapshot, and its target may never get the last state. So the snapshot
-// divides the credit. The source tells the UE to go only if it has spent no more than its slice, and a target that has no last state
-// leaves that slice unspent. No round trip is added to the handover. spec/slices.pml is the model.
+// A prepaid UE goes on spending at its source until it leaves, and its target may never get the last state. So each state that the
+// target is sent divides the credit: a target that has no last state leaves the source's slice unspent. loan.go keeps the source within
+// that. No round trip is added to the handover. spec/slices.pml is the model.
 //
 // The reservation falls to what the source really spent, as soon as the source says so, or to the most that it can have, once its core
 // has told the home. What is left of it is ended by the home, whose bill has those bytes once every core and gateway has flushed its
 // usage. A silent source may still have downlink that only it knows of, so the home then waits until that has handed in its counts or been retired.
 
 const (
-	// maxSliceBytes is more than a UE can move while its handover is prepared.
-	maxSliceBytes = 64 << 20
 	// askBillEvery repeats the question. The home answers only a repeat that finds the flush done.
 	askBillEvery = 2 * time.Second
 )
 
 // slice is a wallet's part in that.
 type slice struct {
-	ceiling  session.Spend  // at a source: the most that may be spent or open when the UE is told to go
+	ceiling  session.Spend  // at a source: the most that may be spent or open until the UE has left
 	reserved uint64         // at a target: the most that earlier edges may have spent beyond its own figure
 	silent   []silentSource // oldest first
 
@@ -76,23 +74,6 @@ func (w *wallet) spentOrOpen() uint64 { return w.spent() + w.open }
 
 // stopsAtBalance is false for a plan that forgives what passes the balance.
 func (w *wallet) stopsAtBalance() bool { return w.profile.Prepaid && !w.profile.Grace }
-
-// ReserveSlice precedes a Snapshot. It gives the source half of the credit that is left.
-func (b *Beam) ReserveSlice(i Index) { b.phone(i).wallet.setCeiling() }
-
-func (w *wallet) setCeiling() {
-	w.slice.ceiling = session.Spend{}
-	if w.stopsAtBalance() {
-		half := (w.left() - min(w.left(), w.open)) / 2
-		w.slice.ceiling = session.Spend{CreditVersion: w.profile.CreditVersion, Bytes: w.spentOrOpen() + min(half, maxSliceBytes)}
-	}
-}
-
-// WithinSlice reports whether a target may still go on from the snapshot. Under a balance that has been set since, the slice is empty.
-func (b *Beam) WithinSlice(i Index) bool {
-	w := &b.phone(i).wallet
-	return !w.stopsAtBalance() || w.spentOrOpen() <= w.slice.ceiling.Under(w.profile.CreditVersion)
-}
 
 // SpentOrOpen returns the most that a source's phone has spent, for SourceSpent.
 func (b *Beam) SpentOrOpen(i Index) session.Spend {

@@ -37,6 +37,7 @@ type wallet struct {
 	flowAccounts []flowAccount
 	closeAt      mono.Time                     // of their next tick, or zero
 	shelf        map[session.Count]flowAccount // the idle flow accounts, by the name of the receipt; nil until there are many
+	loan         loan
 }
 
 // rated divides the spend between the present rating version and the last, for the profile's Remainder. Bytes whose version is in doubt count for neither.
@@ -54,6 +55,7 @@ type walletHost interface {
 	sessionID() session.ID
 	toldNoCredit() bool
 	isRelayed() bool
+	isLent() bool
 	hasUnproven() bool
 	unprovenSpend() uint64
 	refreshStatus()
@@ -87,7 +89,7 @@ func (w *wallet) carefreeBytes() uint64 {
 	case w.dry() || w.slice.reserved > 0 || w.told > w.spentOrOpen() || w.credit.Spent.CreditVersion != w.profile.CreditVersion:
 		return 0
 	}
-	return (w.left() - min(w.left(), 2*w.open+crumbs)) / 3 // see hurried
+	return min((w.left()-min(w.left(), 2*w.open+crumbs))/3, w.untilRenewal()/2) // see hurried
 }
 
 // refusesAll reports whether the wallet is final, or has just refused a packet.
@@ -173,6 +175,7 @@ func (w *wallet) balance(host walletHost) {
 	}
 	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
 	w.markSpend(host)
+	w.watchSlice(host)
 	switch {
 	case stopped || w.open > 0 || w.slice.reserved > 0 || w.shortAt == 0 && w.left() > 0:
 	case host.hasUnproven():
@@ -231,7 +234,7 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 		w.told, w.adopted, w.open, w.rated = 0, 0, 0, rated{}
 	}
 	if profile.CreditVersion != was.CreditVersion || !profile.Prepaid {
-		w.slice = slice{}
+		w.slice, w.loan = slice{}, loan{renews: w.loan.renews}
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		w.shortAt, w.ranOut = 0, false

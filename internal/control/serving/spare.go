@@ -22,7 +22,7 @@ const (
 	mostSpareLife  = 5 * time.Minute
 )
 
-// Prepare is a call's word that it will soon move to a target.
+// Prepare is a call's word that it will soon move to a target. Under the epoch of a spare, it is an edge's word that it still awaits that one's UE.
 type Prepare struct {
 	session.Ref
 	radio.Prepare
@@ -142,6 +142,10 @@ func (s *State) Offer(m *radio.Resume) *radio.Offer {
 
 // Prepare asks for the grant that a call will need, and for a way back. No release waits for the way back.
 func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
+	if e := l.state.sessions.Get(m.ID); e != nil && e.spare() != nil && e.spare().Epoch == m.Epoch {
+		l.notes(e).spareUntil = max(l.notes(e).spareUntil, now.Add(leastSpareLife))
+		return
+	}
 	e, target := l.state.in(Serving, m.Ref), t.TargetShard(m.Target, m.Shard, m.ID)
 	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Refuses() || !l.leases.Recent(now, e.home) {
 		return

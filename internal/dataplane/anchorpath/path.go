@@ -138,7 +138,7 @@ func (p *Path) tellFence(to session.ShardID, r *route) {
 // may yet turn back, so that moves no fence, and displaces no copies that the owner wants.
 func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
 	r := p.routes.at(f.Address)
-	if r == nil || f.Origin.Epoch <= r.Epoch || from == r.Owner || p.links.Now < r.copyUntil {
+	if r == nil || f.Origin.Epoch <= r.Epoch || from == r.Owner || p.links.Now < r.copyUntil && (from != r.copyTo || !r.copyUnasked) {
 		return
 	}
 	for _, ticket := range p.ticketsOf(r, f.Origin.Epoch, from) {

@@ -1,11 +1,13 @@
 package servingpath
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 func (p *Path) claimOf(b *bearer) frame.Frame {
@@ -56,10 +58,15 @@ func (p *Path) Claim(f *frame.Frame) {
 	}
 }
 
-// takeEdgesClaim takes an edge's word that a call is on its way here. The edge cannot prove a wish until the home has given it the grant's secret.
+// takeEdgesClaim takes an edge's word that a UE is on its way here. The edge cannot prove a wish until the home has given it the grant's secret.
+// It repeats this while a conditional handover waits, which keeps a spare from being given back.
 func (p *Path) takeEdgesClaim(from session.NodeID, f *frame.Frame) {
 	b := p.bearers.Get(session.ID(f.Origin.ID))
-	if b != nil && p.links.Topology.CoreOfEdge(from) != 0 && p.leased(b) {
-		p.expectCall(b)
+	if b == nil || p.links.Topology.CoreOfEdge(from) == 0 || !p.leased(b) {
+		return
+	}
+	p.expectCall(b)
+	if grant := cmp.Or(b.Spare, b.Held); grant.IsSpare() {
+		p.control.Prepare(grant.Ref(), radio.Prepare{})
 	}
 }

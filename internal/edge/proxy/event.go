@@ -31,7 +31,7 @@ const (
 	Prepared
 	// Failed says that there will be no handover, for Cause or with the Data of Reject. The UE stays as it was.
 	Failed
-	// Frozen gives the target the Data of Freeze.
+	// Frozen says that the source has stopped serving the UE, and has sent its last state.
 	Frozen
 	// Told gives the Data of the other edge's Tell.
 	Told
@@ -49,7 +49,7 @@ const (
 	// Sought has no UE. It says that packets wait for Session, and that its home has lost its core.
 	Sought
 
-	// Returned says that a target which had the last state never took the UE: see LentTo.
+	// Returned says that a target which it was lent to never took the UE: see LentTo.
 	Returned
 
 	// Unproven says that the UE's last counts wait for its gNB to answer a request.
@@ -204,6 +204,7 @@ func (p observer) Outdated(i phone.Index) {
 	u := p.ues[i]
 	state := p.checkpoint(u)
 	p.keepState(u, state)
+	p.refreshTarget(u, state)
 	if p.standbyTakes(u) {
 		p.sendStandby(u, state)
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // Messages take one route, in order and at a pace, so a cut holds all of them up until it is noticed. What lies inside a call's gap
-// therefore goes as its voice does: in frames, on both legs. That is the last state, which is also sent as a message, and forwarded
-// downlink voice. A target takes either any number of times, and neither can overtake the prepare that it has answered.
+// therefore goes as its voice does: in frames, on both legs. That is the last state and the request for it, which are also sent as messages,
+// and forwarded downlink voice. An edge takes each any number of times, and none can overtake the prepare that it has answered.
 
 // express sends a message in frames, and reports whether it fits one.
 func (p *Proxy) express(to session.NodeID, m message) bool {
@@ -30,17 +30,17 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 	copy(p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, len(coded)), coded)
 }
 
-// sendLastState sends a frozen UE's state in some message. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
-func (p *Proxy) sendLastState(u *ue, in func(state []byte) message) {
-	state := p.beam.LastState(p.now, u.id.index(), true)
-	p.send(u.target, in(state))
+// sendLastState sends a frozen UE's state. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
+func (p *Proxy) sendLastState(u *ue) {
+	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true)}
+	p.send(u.target, m)
 	if !p.beam.InCall(p.now, u.id.index()) {
 		return
 	}
-	u.again = repeat{message: in(state), at: p.wake(u, repeatAfter), left: repeats}
-	if !p.express(u.target, u.again.message) {
-		u.again.message = in(p.beam.LastState(p.now, u.id.index(), false))
-		p.express(u.target, u.again.message)
+	u.again = repeat{message: m, at: p.wake(u, repeatAfter), left: repeats}
+	if !p.express(u.target, m) {
+		m.State = p.beam.LastState(p.now, u.id.index(), false)
+		p.express(u.target, m)
 	}
 }
 
@@ -58,7 +58,7 @@ type repeat struct {
 func (p *Proxy) repeatLastState(u *ue) {
 	r := &u.again
 	switch {
-	case r.left == 0 || u.phase != resident || !u.frozen:
+	case r.left == 0 || !u.frozen:
 		*r = repeat{}
 	case p.now >= r.at:
 		r.at, r.left = p.wake(u, repeatEvery), r.left-1
@@ -71,7 +71,7 @@ func (p *Proxy) expressLastStates(n *neighbour) {
 	for _, kept := range n.unanswered {
 		if m, isLast := messages.Decode(kept.body[1:]).(*frozen); isLast {
 			u := p.withSession(m.Session)
-			if u != nil && u.phase == resident && u.frozen && u.move == m.move && p.beam.InCall(p.now, u.id.index()) {
+			if u != nil && u.frozen && u.move == m.move && p.beam.InCall(p.now, u.id.index()) {
 				p.express(n.edge, m)
 			}
 		}

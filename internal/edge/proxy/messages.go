@@ -15,14 +15,14 @@ import (
 //	prepare  --------------------->
 //	         <---------------------  prepared, or rejected
 //	         <---------------------  coreSilent, if that changes while the UE waits
-//	lastState ------------------->  only if the target cannot do without it
-//	         <---------------------  hasLastState
-//	frozen, uplink, downlink ----->
+//	refresh  --------------------->  with each checkpoint
+//	         <---------------------  refreshed
+//	frozen, uplink, downlink ----->  once the UE has left
 //	verdict  --------------------->  if the last state listed unproven bytes
 //	         <---------------------  verdictMissed, while that is overdue
 //	cancel   --------------------->  ignored after the commit
 //	         <---------------------  the uplink that it has kept, and rejected
-//	         <---------------------  committed
+//	         <---------------------  committed, which brings frozen if nothing has
 //	gone     --------------------->
 
 const (
@@ -32,7 +32,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -95,11 +95,27 @@ func (m *told) Code(c *wire.Codec) {
 // prepared has the Data of Accept.
 type prepared struct{ told }
 
-// lastState has the phone's last state as its Data, ahead of frozen, which then has none. The UE has not been told to go.
-type lastState struct{ told }
+// refresh has a later state of the phone than its snapshot.
+type refresh struct {
+	refreshed
+	State []byte
+}
 
-// hasLastState answers it.
-type hasLastState struct{ move }
+func (m *refresh) Code(c *wire.Codec) {
+	m.refreshed.Code(c)
+	c.Bytes(&m.State)
+}
+
+// refreshed says that the target has that state.
+type refreshed struct {
+	move
+	Ceiling session.Spend // of the source's slice of the credit, in it
+}
+
+func (m *refreshed) Code(c *wire.Codec) {
+	m.move.Code(c)
+	m.Ceiling.Code(c)
+}
 
 // rejected says that the target has not committed, and never will.
 type rejected struct {
@@ -112,21 +128,29 @@ func (m *rejected) Code(c *wire.Codec) {
 	wire.Int(c, &m.Cause)
 }
 
-// frozen has the phone's last state, and the Data of Freeze.
+// frozen has the phone's last state.
 type frozen struct {
-	told
+	move
 	State []byte
 }
 
 func (m *frozen) Code(c *wire.Codec) {
-	m.told.Code(c)
+	m.move.Code(c)
 	c.Bytes(&m.State)
 }
 
 type cancel struct{ move }
 
 // committed says that the target has the UE.
-type committed struct{ move }
+type committed struct {
+	move
+	Waits bool // for the last state
+}
+
+func (m *committed) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bool(&m.Waits)
+}
 
 // gone says that the source has stopped for good.
 type gone struct {

@@ -81,7 +81,7 @@ func (p *Proxy) warmCore(now mono.Time, core session.CoreID) {
 	}
 }
 
-// announceCall has a shard send for a call's voice, so that this is there by the time that the secret has come.
+// announceCall has a shard send for a call's voice, so that this is there by the time that the secret, or the UE, has come.
 func (p *Proxy) announceCall(id session.ID, shard session.ShardID) {
 	claim := frame.Frame{Kind: frame.Claim, Origin: frame.Origin{ID: uint64(id)}}
 	coded := claim.AppendHeader(nil)

@@ -86,7 +86,7 @@ func (p *Proxy) vectorGiven(m *peer.Vector) {
 	epoch := p.beam.Standing(u.id.index()).Epoch
 	movedOn := m.Cause == session.CauseMovedOn && m.Held.Epoch >= epoch || m.Cause == session.CauseNone && m.Held.Epoch > epoch
 	switch {
-	case movedOn && u.frozen:
+	case movedOn && u.isCommanded():
 		p.depart(u, u.attempt)
 	case movedOn:
 		p.dropCopy(u, session.CauseMovedOn)
@@ -149,6 +149,7 @@ func (p *Proxy) adopt(d *dormant) UE {
 	p.figures[rescued]++
 	p.keepOwn(u)
 	p.beam.Outdate(i)
-	p.tellSource(u)
+	p.awaitSource(u)
+	p.send(d.from, &committed{move: d.move})
 	return u.id
 }

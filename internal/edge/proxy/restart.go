@@ -112,6 +112,14 @@ func (p *Proxy) checkpoint(u *ue) []byte {
 	return p.state
 }
 
+// forAnotherEdge returns a UE's present checkpoint without the bytes that only this edge can prove.
+func (p *Proxy) forAnotherEdge(u *ue, checkpoint []byte) []byte {
+	if p.beam.HasUnproven(u.id.index()) {
+		return p.beam.ProvenCheckpoint(u.id.index())
+	}
+	return checkpoint
+}
+
 func (p *Proxy) keepState(u *ue, state []byte) {
 	if id := phone.SessionOf(state).ID; id != u.session { // so every UE that has any record has an ownRecord
 		u.session = id

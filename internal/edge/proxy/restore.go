@@ -286,7 +286,7 @@ func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
 	books, steps := p.booksOf(l.serial)
 	i, err := p.beam.Restore(p.now, phone.Remains{
 		State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: books, Steps: steps,
-		Frozen: len(own.lent) > 0 || own.frozen, Reopen: p.reopen,
+		Frozen: len(own.lent) > 0 && own.stated || own.frozen, Reopen: p.reopen,
 	}, p.core)
 	if err != nil {
 		return nil

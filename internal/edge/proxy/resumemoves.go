@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"slices"
-
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
 	"baton/internal/model/session"
@@ -12,14 +10,15 @@ import (
 // A successor has its own side of each handover, and channel.go gives it every message that its predecessor had not acted on.
 // So it repeats nothing, and fetches nothing that has been fetched. spec/mirroredmoves.pml is the model.
 //
-//	a source that has not lent the UE   cancels. Its slice of the credit is in no record, and the gNB will ask again.
-//	a source that has                   stays frozen, and passes packets on
+//	a source that has not lent the UE   cancels, and the gNB will ask again
+//	a source that has                   serves on within its slice of the credit, or stays frozen and passes packets on
 //	a source that the UE has left       passes packets on for a while more
 //	a target                            keeps the UE staged, with its grant's secret and offer, and the last state if that has come
 
 // moveRecord is the part of a UE's record that is about handovers.
 type moveRecord struct {
 	departure
+	slice       session.Spend // that the target has confirmed, if the UE is lent
 	arrival     *arrival
 	arrivalEnds records.Time
 	readyAt     records.Time
@@ -30,8 +29,11 @@ type moveRecord struct {
 
 func (r *moveRecord) code(c *wire.Codec) {
 	r.attempt.code(c)
-	c.Flags(&r.frozen, &r.trailed)
+	c.Flags(&r.frozen, &r.trailed, &r.stated)
 	wire.List(c, &r.lent, (*attempt).code)
+	if len(r.lent) > 0 {
+		r.slice.Code(c)
+	}
 	wire.List(c, &r.cancelled, (*attempt).code)
 	if wire.Optional(c, &r.comeback) {
 		wire.Int(c, &r.comeback.from)
@@ -47,12 +49,11 @@ func (r *moveRecord) code(c *wire.Codec) {
 	a := r.arrival
 	wire.Int(c, &a.source)
 	a.move.Code(c)
-	c.Flags(&a.offered, &a.accepted, &a.answered, &a.watch.silent, &a.commanded)
+	c.Flags(&a.offered, &a.accepted, &a.answered, &a.watch.silent, &a.inCall)
 	wire.Int(c, &r.arrivalEnds)
 	if r.arrivalEnds != 0 {
 		return
 	}
-	wire.Int(c, &a.patience)
 	wire.Int(c, &r.readyAt)
 	if a.offered {
 		r.grant.Code(c)
@@ -64,6 +65,7 @@ func (r *moveRecord) code(c *wire.Codec) {
 func (p *Proxy) describeMove(u *ue) moveRecord {
 	clock := p.records.Clock()
 	r := moveRecord{departure: u.departure, arrival: u.arrival, refuge: u.refuge.core, refugeUntil: clock.Keep(u.refuge.until)}
+	_, r.slice = p.beam.Slices(u.id.index())
 	if a := u.arrival; a != nil {
 		r.arrivalEnds, r.readyAt = clock.Keep(a.endsAt), clock.Keep(a.readyAt)
 		if a.offered && a.endsAt == 0 {
@@ -111,8 +113,8 @@ func (p *Proxy) resumeMove(u *ue, r *moveRecord) {
 		p.resumeArrival(u, r.arrival)
 	}
 	u.departure = r.departure
-	isLent := slices.Contains(u.lent, u.attempt)
-	if len(u.lent) > 1 || len(u.lent) == 1 && !isLent {
+	p.beam.RestoreSlice(u.id.index(), r.slice, u.isCommanded())
+	if u.inDoubt() {
 		p.beginDoubt(u)
 	}
 	switch {
@@ -123,9 +125,13 @@ func (p *Proxy) resumeMove(u *ue, r *moveRecord) {
 		if u.comeback != nil {
 			p.setDeadline(u, 0)
 		}
-	case isLent:
-		p.beam.Freeze(p.now, u.id.index())
+	case u.isCommanded():
 		u.prepared = true
+		p.beam.Lend(p.now, u.id.index())
+		if u.frozen {
+			p.beam.Freeze(p.now, u.id.index())
+		}
+		p.refreshTarget(u, p.checkpoint(u)) // it has skipped numbers
 	default:
 		p.cancel(u)
 	}
@@ -139,7 +145,7 @@ func (p *Proxy) resumeArrival(u *ue, a *arrival) {
 	switch u.phase {
 	case incoming:
 		p.setDeadline(u, stagedPatience)
-		if a.offered && a.accepted && !a.commanded {
+		if a.offered && a.accepted && a.last == nil {
 			a.watch.at = p.wake(u, coreWatchEvery)
 		}
 	case committing:

@@ -15,6 +15,9 @@ import (
 // coreWatchEvery is how often a target that has answered looks at its core.
 const coreWatchEvery = 100 * time.Millisecond
 
+// announceEvery is how often it tells that core that the UE is still to come. That is well within the time for which an anchor copies voice.
+const announceEvery = time.Second
+
 // coreSilent says that the shard which holds the target's grant has fallen silent, or is heard again.
 type coreSilent struct {
 	move
@@ -26,10 +29,11 @@ func (m *coreSilent) Code(c *wire.Codec) {
 	c.Bool(&m.Silent)
 }
 
-// coreWatch runs at a target from its answer until the UE has been told to come.
+// coreWatch runs at a target from its answer until the UE has left its source.
 type coreWatch struct {
-	at     mono.Time // of the next look, or zero
-	silent bool      // as the source has been told
+	at          mono.Time // of the next look, or zero
+	announcedAt mono.Time
+	silent      bool // as the source has been told
 }
 
 func (p *Proxy) watchCore(u *ue) {
@@ -38,8 +42,13 @@ func (p *Proxy) watchCore(u *ue) {
 		return
 	}
 	a.watch.at = p.wake(u, coreWatchEvery)
-	p.beam.Listen(p.now, u.id.index())
-	if silent := !p.reaches(p.beam.OfferedBy(u.id.index())); silent != a.watch.silent {
+	p.beam.Await(p.now, u.id.index())
+	shard := p.beam.OfferedBy(u.id.index())
+	if p.now.Sub(a.watch.announcedAt) >= announceEvery {
+		a.watch.announcedAt = p.now
+		p.announceCall(a.move.Session, shard)
+	}
+	if silent := !p.reaches(shard); silent != a.watch.silent {
 		a.watch.silent = silent
 		p.keepOwn(u)
 		p.send(a.source, &coreSilent{a.move, silent})
@@ -56,10 +65,15 @@ func (p *Proxy) reaches(shard session.ShardID) bool {
 	return false
 }
 
-// TargetIsSilent reports whether a UE's target, or the core behind it, is not heard. Freeze then refuses.
-func (p *Proxy) TargetIsSilent(id UE) bool {
+// TargetLags reports whether a UE's target, or the core behind it, is not heard, or has yet to confirm a slice of the credit that the
+// UE needs. Lend then refuses.
+func (p *Proxy) TargetLags(id UE) bool {
 	u := p.find(id)
-	return u != nil && u.prepared && p.targetIsSilent(u)
+	return u != nil && u.prepared && p.targetLags(u)
+}
+
+func (p *Proxy) targetLags(u *ue) bool {
+	return p.targetIsSilent(u) || !p.beam.WithinSlice(u.id.index())
 }
 
 // targetIsSilent takes the target's own silence for this edge's fault, if that hears no home either. The UE is then better off there.

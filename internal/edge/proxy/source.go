@@ -10,8 +10,9 @@ import (
 // The source of a handover decides nothing. It goes on serving the UE whenever its gNB says so, since only the target's
 // commit ends its epoch. It lets the UE go when it hears of that commit, even if it has cancelled the handover since.
 //
-// From Freeze on the UE is lent: the target may be using it. No timer ends that, but only the target's word that it has given up,
-// the UE's own uplink, or a rescue. spec/contexts.pml is the model.
+// From Lend on the target may be using the UE. No timer ends that, but only the target's word that it has given up, the UE's own
+// uplink after a cancel, or a rescue. spec/contexts.pml is the model. The UE may leave at once or seconds later, so the source serves
+// it until Freeze or the target's commit, and keeps the target's copy fresh. spec/departures.pml is the model of that.
 
 // maxAttempts is how many of a UE's cancelled handovers may still turn out to have been committed.
 const maxAttempts = 8
@@ -25,13 +26,13 @@ type attempt struct {
 // departure is a UE's handover from this edge.
 type departure struct {
 	frozen            bool      // the target has been sent the last state, and the phone has not changed since
-	lent              []attempt // those that were frozen, the present one included, and whose targets may have the UE
+	lent              []attempt // those that were commanded, the present one included, and whose targets may have the UE
 	attempt                     // zero unless one is under way, or has been committed
 	prepared          bool      // the target has accepted
 	outrun            bool      // the phone has sought or taken another epoch since its snapshot
 	targetsCoreSilent bool      // see silence.go
 	askedAt           mono.Time
-	answer            []byte   // the Data of Accept, while the target has yet to confirm the last state
+	stated            bool     // some target has been sent a last state
 	returned          [][]byte // uplink that the target has sent back ahead of its rejection
 	again             repeat
 	cancelled         []attempt
@@ -48,7 +49,13 @@ func (d *departure) lentTo() session.NodeID {
 	return d.lent[len(d.lent)-1].target
 }
 
-// LentTo returns the last edge that was sent a UE's last state and may be serving it, or zero.
+// isCommanded reports whether the UE has been told to go, in the handover that is under way.
+func (d *departure) isCommanded() bool { return len(d.lent) > 0 && d.lent[len(d.lent)-1] == d.attempt }
+
+// inDoubt reports whether it may be at the target of one that has been cancelled.
+func (d *departure) inDoubt() bool { return len(d.lent) > 0 && d.lent[0] != d.attempt }
+
+// LentTo returns the last edge that a UE was told to go to and that may be serving it, or zero.
 func (p *Proxy) LentTo(id UE) session.NodeID {
 	if u := p.find(id); u != nil {
 		return u.lentTo()
@@ -64,8 +71,8 @@ func (p *Proxy) Heard(now mono.Time, id UE) {
 }
 
 func (p *Proxy) heard(u *ue) {
-	if len(u.lent) > 0 && !u.frozen && p.now.Sub(u.thawedAt) >= uplinkProves {
-		p.returned(u, nil)
+	if u.inDoubt() && !u.frozen && p.now.Sub(u.thawedAt) >= uplinkProves {
+		p.returned(u, slices.DeleteFunc(u.lent, func(a attempt) bool { return a != u.attempt }))
 	}
 }
 
@@ -80,7 +87,6 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	var state []byte
 	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.TakesRequests(target)
 	if u.phase == resident && willHear && !p.beam.IsFleeing(now, id.index()) {
-		p.beam.ReserveSlice(id.index())
 		state = p.beam.Snapshot(now, id.index())
 	}
 	if state == nil {
@@ -94,17 +100,16 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
 
-// Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
-// It reports false if the handover is off, and Failed then follows. So it is once the phone has outrun its snapshot: that may have ended the target's grant.
-// It is off too if the UE has spent more than its slice of the credit since Prepared, or while the target is silent.
-func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
+// Lend follows Prepared, when the UE is told to go to the target. It reports false if the handover is off, and Failed then follows.
+// So it is once the phone has outrun its snapshot, since that may have ended the target's grant, and while TargetLags.
+func (p *Proxy) Lend(now mono.Time, id UE) bool {
 	u := p.at(now, id)
 	switch {
 	case u == nil || !u.prepared:
 		return false
-	case slices.Contains(u.lent, u.attempt):
+	case u.isCommanded():
 		return true
-	case u.outrun, !u.frozen && !p.beam.WithinSlice(id.index()), p.targetIsSilent(u):
+	case u.outrun || p.targetLags(u):
 		p.fail(u, session.CauseTargetNotReady, nil)
 		return false
 	}
@@ -114,54 +119,42 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 		u.lent[0].move.Number = 0
 	}
 	p.keepOwn(u)
-	if u.frozen {
-		p.send(u.target, &frozen{told: told{u.move, data}})
-		return true
-	}
-	p.freeze(u, func(state []byte) message { return &frozen{told{u.move, data}, state} })
+	p.beam.Lend(now, id.index())
 	return true
 }
 
-// freeze stops a UE's phone, and sends the target its last state in some message.
-func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
-	u.frozen = true
+// refreshTarget follows each checkpoint. A target that never gets the last state goes on from the latest of these.
+func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) {
+	if u.target != 0 && !u.frozen {
+		ceiling, _ := p.beam.Slices(u.id.index())
+		p.send(u.target, &refresh{refreshed{u.move, ceiling}, p.forAnotherEdge(u, checkpoint)})
+	}
+}
+
+// Freeze says that a UE which has been lent has left. From then on its packets are passed to the target, in both directions.
+func (p *Proxy) Freeze(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil && u.isCommanded() && !u.frozen {
+		p.freeze(u)
+	}
+}
+
+// freeze stops a UE's phone, and sends the target its last state.
+func (p *Proxy) freeze(u *ue) {
+	u.frozen, u.stated = true, true
 	p.keepOwn(u)
 	p.beam.Freeze(p.now, u.id.index())
 	p.oweVerdict(u)
-	p.sendLastState(u, in)
+	p.sendLastState(u)
 	p.beam.ForwardKept(u.id.index())
 }
 
-// ExpectStragglers follows Freeze for a UE that is connected, and so may have downlink on its way here. If the target hands it
+// ExpectStragglers follows Lend for a UE that is connected, and so may have downlink on its way here. If the target hands it
 // straight back, that waits for stragglersFor. The UE is served there meanwhile.
 func (p *Proxy) ExpectStragglers(id UE) {
 	if u := p.find(id); u != nil {
 		u.trailed = true
 		p.keepOwn(u)
 	}
-}
-
-// IsFrozen reports whether a UE's packets are being passed to a target. That can be so from before Prepared.
-func (p *Proxy) IsFrozen(id UE) bool {
-	u := p.find(id)
-	return u != nil && u.frozen
-}
-
-// accepted takes the target's answer. If the UE has spent more than its slice of the credit, the target must have the last state before
-// the UE is told to go. The UE is silent meanwhile, so the source waits little longer than that answer took.
-func (p *Proxy) accepted(u *ue, m *prepared) {
-	if p.beam.WithinSlice(u.id.index()) {
-		p.ready(u, m.Data)
-		return
-	}
-	u.answer = m.Data
-	p.setDeadline(u, p.now.Sub(u.askedAt)+lastStatePatience)
-	p.freeze(u, func(state []byte) message { return &lastState{told{u.move, state}} })
-}
-
-func (p *Proxy) ready(u *ue, data []byte) {
-	u.prepared, u.deadline, u.answer = true, 0, nil
-	p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: data})
 }
 
 // Cancel gives up a UE's handover, and serves it here again. Left still follows if the target has committed.
@@ -180,7 +173,7 @@ func (p *Proxy) cancel(u *ue) {
 	if u.prepared {
 		u.cancelled = append(u.cancelled[max(len(u.cancelled)+1-maxAttempts, 0):], u.attempt)
 	}
-	if slices.Contains(u.lent, u.attempt) {
+	if u.isCommanded() {
 		p.beginDoubt(u)
 	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
@@ -204,14 +197,16 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 	case *told:
 		p.emit(u, Event{Kind: Told, Edge: u.target, Data: m.Data})
 	case *prepared:
-		if u.phase == resident && !u.prepared && !u.frozen {
-			p.accepted(u, m)
+		if u.phase == resident && !u.prepared {
+			u.prepared, u.deadline = true, 0
+			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
 		}
 	case *coreSilent:
 		u.targetsCoreSilent = m.Silent
-	case *hasLastState:
-		if u.phase == resident && !u.prepared && u.frozen {
-			p.ready(u, u.answer)
+	case *refreshed:
+		if !u.frozen {
+			p.keepOwn(u)
+			p.beam.ConfirmSlice(p.now, u.id.index(), m.Ceiling)
 		}
 	case *uplink:
 		u.returned = append(u.returned[:min(len(u.returned), maxKeptUplink-1)], m.Packet)
@@ -254,7 +249,7 @@ func (p *Proxy) returned(u *ue, stillLent []attempt) {
 	u.lent = stillLent
 	p.keepOwn(u)
 	p.emitUnlessClosing(u, Event{Kind: Returned})
-	if len(u.lent) == 0 {
+	if !u.inDoubt() {
 		p.beam.Doubt(p.now, u.id.index(), 0)
 	}
 }
@@ -271,20 +266,28 @@ func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	answer := gone{move: m.move}
 	if u != nil && u.phase == departed && u.attempt == (attempt{from, m.move}) {
 		answer.Spent = p.beam.SpentOrOpen(u.id.index())
+		if !m.Waits {
+			u.again = repeat{}
+		}
 	}
 	p.send(from, &answer)
 }
 
-// depart stops a UE's phone for good.
+// depart stops a UE's phone for good. The target is sent its last state, unless it may have had an earlier one, or has rescued it.
 func (p *Proxy) depart(u *ue, to attempt) {
+	owesState := to == u.attempt && !u.frozen || to != u.standby && !u.stated
 	if slices.Contains(u.cancelled, to) {
 		p.figures[cancelsOvertaken]++
 	}
 	if u.attempt != to {
 		p.cancel(u)
 	}
+	u.attempt = to
+	if owesState {
+		p.freeze(u)
+	}
+	u.phase, u.frozen, u.leftAt = departed, true, p.now
 	p.beam.Freeze(p.now, u.id.index())
-	u.phase, u.attempt, u.frozen, u.leftAt = departed, to, true, p.now
 	p.keepOwn(u)
 	p.endStandby(u)
 	p.figures[handoversOut]++

@@ -105,9 +105,7 @@ func (p *Proxy) standbyTakes(u *ue) bool {
 }
 
 func (p *Proxy) sendStandby(u *ue, state []byte) {
-	if p.beam.HasUnproven(u.id.index()) {
-		state = p.beam.ProvenCheckpoint(u.id.index())
-	}
+	state = p.forAnotherEdge(u, state)
 	if !u.standsBy {
 		p.keepOwn(u)
 	}

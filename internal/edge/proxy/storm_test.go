@@ -188,7 +188,10 @@ func (s *site) take(e proxy.Event) {
 		s.ues[e.UE], u.next = u, e.UE
 		s.do(func(now mono.Time) { p.Accept(now, e.UE, nil) })
 	case proxy.Prepared:
-		s.do(func(now mono.Time) { p.Freeze(now, e.UE, nil) })
+		s.do(func(now mono.Time) {
+			p.Lend(now, e.UE)
+			p.Freeze(now, e.UE)
+		})
 		s.After(10*time.Millisecond, func() {
 			u.at, u.id, u.served = s.b, u.next, false
 			s.b.do(func(now mono.Time) { s.b.proxy.Commit(now, u.id) })

@@ -2,33 +2,32 @@ package proxy
 
 import (
 	"slices"
-	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
-// The target of a handover commits it, when its gNB has the UE. It needs no word from the source or the home for that.
+// The target of a handover commits it, when its gNB has the UE. It waits a moment for the source's last state, since only that says
+// which packets the UE has had. It needs no word from the home, and can do without the source's.
 
 // maxKeptUplink bounds the packets that wait for a commit. Further ones are dropped.
 const maxKeptUplink = 256
 
 // arrival is a UE's handover to this edge.
 type arrival struct {
-	source    session.NodeID
-	move      move
-	offered   bool // the core holds a grant
-	accepted  bool // the edge has answered, with data
-	data      []byte
-	patience  time.Duration // for the last state
-	last      []byte        // the source's last state, until the commit
-	uplink    [][]byte      // that waits for the commit
-	watch     coreWatch
-	commanded bool      // the UE has been told to come
-	answered  bool      // the source has stopped for good
-	readyAt   mono.Time // when the source of a call was told to go ahead
-	endsAt    mono.Time // after the commit, when it is forgotten
+	source   session.NodeID
+	move     move
+	inCall   bool // by the source's latest state
+	offered  bool // the core holds a grant
+	accepted bool // the edge has answered, with data
+	data     []byte
+	last     []byte   // the source's last state, until the commit
+	uplink   [][]byte // that waits for the commit
+	watch    coreWatch
+	answered bool      // the source has stopped for good
+	readyAt  mono.Time // when the source of a call was told to go ahead
+	endsAt   mono.Time // after the commit, when it is forgotten
 }
 
 // comeback is a request to take back a UE that has only just left. A Beam has one phone for a session, and the old one has yet to
@@ -72,10 +71,7 @@ func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
 		return
 	}
 	u := p.add(i, incoming)
-	u.imsi, u.arrival = m.IMSI, &arrival{source: from, move: m.move, patience: quietLastStatePatience}
-	if p.beam.HearsVoice(p.now, i) {
-		u.arrival.patience = lastStatePatience
-	}
+	u.imsi, u.arrival = m.IMSI, &arrival{source: from, move: m.move, inCall: p.beam.HearsVoice(p.now, i)}
 	p.keepState(u, m.State)
 	p.keepOwn(u)
 	p.setDeadline(u, stagedPatience)
@@ -112,8 +108,8 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 func (p *Proxy) answerIfReady(u *ue) {
 	p.keepOwn(u)
 	if a := u.arrival; a.offered && a.accepted {
-		a.watch.at = p.now
-		if a.patience == lastStatePatience {
+		a.watch.at, a.watch.announcedAt = p.now, p.now
+		if a.inCall {
 			p.awaitCall(a)
 		}
 		p.watchCore(u)
@@ -144,10 +140,10 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *told:
 		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
 	case *frozen:
-		a.watch.at, a.commanded = 0, true
+		a.watch.at = 0
 		p.keepOwn(u)
 		if u.phase != departed {
-			p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
+			p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source})
 		}
 		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State
@@ -155,11 +151,12 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		if u.phase == committing {
 			p.commit(u)
 		}
-	case *lastState:
-		if u.phase == incoming {
-			a.last = m.Data
+	case *refresh:
+		if a.last == nil && (u.phase == incoming || u.phase == committing) && p.beam.Refresh(p.now, i, m.State) {
+			a.inCall = p.beam.HearsVoice(p.now, i)
+			p.keepState(u, m.State)
 			p.keepOwn(u)
-			p.send(a.source, &hasLastState{a.move})
+			p.send(a.source, &m.refreshed)
 		}
 	case *cancel:
 		if u.phase == incoming {
@@ -172,6 +169,9 @@ func (p *Proxy) fromSource(u *ue, received message) {
 			p.beam.TakeForwarded(p.now, i, m.Body)
 		}
 	case *gone:
+		if u.phase == committing { // any last state would have come first
+			p.commit(u)
+		}
 		if a.endsAt != 0 && !a.answered {
 			p.beam.SourceSpent(p.now, i, m.Spent)
 			a.answered, a.endsAt = true, p.wake(u, lingerFor)
@@ -203,10 +203,12 @@ func (p *Proxy) Commit(now mono.Time, id UE) bool {
 		return false
 	case u.arrival.last != nil:
 		p.commit(u)
+		p.send(u.arrival.source, &committed{move: u.arrival.move})
 	default:
 		u.phase = committing
 		p.keepOwn(u)
 		p.awaitLastState(u)
+		p.askForLastState(u)
 	}
 	return true
 }
@@ -214,7 +216,21 @@ func (p *Proxy) Commit(now mono.Time, id UE) bool {
 // awaitLastState waits longer in a successor, to which the source must first send it again. To go on without it would silence the
 // downlink for a round trip to the gateway.
 func (p *Proxy) awaitLastState(u *ue) {
-	p.setDeadline(u, max(u.arrival.patience, p.startedAt.Add(resendTakes).Sub(p.now)))
+	patience := quietLastStatePatience
+	if u.arrival.inCall {
+		patience = lastStatePatience
+	}
+	p.setDeadline(u, max(patience, p.startedAt.Add(resendTakes).Sub(p.now)))
+}
+
+// askForLastState tells a source that may still be serving the UE, since its gNB need not say that the UE has left.
+func (p *Proxy) askForLastState(u *ue) {
+	a := u.arrival
+	m := &committed{move: a.move, Waits: true}
+	p.send(a.source, m)
+	if a.inCall {
+		p.express(a.source, m)
+	}
 }
 
 func (p *Proxy) commit(u *ue) {
@@ -231,13 +247,13 @@ func (p *Proxy) commit(u *ue) {
 		p.sendUp(u, ip)
 	}
 	a.last, a.uplink = nil, nil
-	p.tellSource(u)
+	p.awaitSource(u)
 }
 
-func (p *Proxy) tellSource(u *ue) {
+// awaitSource keeps an arrival until its source has answered the word of its commit.
+func (p *Proxy) awaitSource(u *ue) {
 	p.keepOwn(u)
 	u.arrival.endsAt = p.wake(u, unansweredFor)
-	p.send(u.arrival.source, &committed{u.arrival.move})
 }
 
 // tendArrival forgets one that is over.

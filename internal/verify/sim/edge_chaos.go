@@ -14,6 +14,13 @@ func RunWholeEdges(seed uint64, trace io.Writer) Result {
 	return (&chaos{world: newWorld(seed, trace), standard: true, whole: true}).result()
 }
 
+// RunConditional is RunWholeEdges with UEs that leave up to 1.5 s after their Handover Commands.
+func RunConditional(seed uint64, trace io.Writer) Result {
+	c := &chaos{world: newWorld(seed, trace), standard: true, whole: true}
+	c.lingers = oneOf(c.world, 20*ms, 300*ms, 1500*ms)
+	return c.result()
+}
+
 var (
 	edgeDeeds  = []deed{{4, (*chaos).moveCell}, {2, (*chaos).releaseUE}, {1, (*chaos).changeEdge}}
 	edgeFaults = []deed{{2, (*chaos).restartEdge}, {2, (*chaos).killEdge}, {2, (*chaos).stallEdge}, {3, (*chaos).troubleEdge}, {1, (*chaos).fadeEdge}}
@@ -25,6 +32,7 @@ func (c *chaos) troubleEdges() {
 	c.ran = ran{standsBy: w.chance(0.6), rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
 	for _, t := range c.towers() {
 		t.gnb.Forwards, t.gnb.Direct, t.gnb.Retains = w.chance(0.5), w.chance(0.5), w.chance(0.5)
+		t.gnb.VoiceAtOnce = w.lingers > 0 && w.chance(0.5)
 	}
 	c.schedule(edgeDeeds, oneOf(w, 200*ms, second))
 	urn, share := c.schedule(edgeFaults, oneOf(w, second, 4*second)), oneOf(w, 0, 0.05, 0.2)

@@ -30,6 +30,12 @@ func TestWholeEdgeSeeds(t *testing.T) {
 	playSeeds(t, RunWholeEdges, usualWholeEdgeSeeds, wholeEdgeBranches, nil)
 }
 
+const usualConditionalSeeds = 60
+
+func TestConditionalSeeds(t *testing.T) {
+	playSeeds(t, RunConditional, usualConditionalSeeds, []string{"handed over between edges", "an edge dies", "proxy_ues_restored"}, nil)
+}
+
 func withEdges() layout {
 	l := usual()
 	l.edges = []session.CoreID{ground, planeA, planeB, planeA}

@@ -104,6 +104,7 @@ func (t *tower) boot() {
 	if last != nil {
 		t.gnb.Succeed(last)
 		t.gnb.Forwards, t.gnb.Direct, t.gnb.Retains = last.Forwards, last.Direct, last.Retains
+		t.gnb.VoiceAtOnce = last.VoiceAtOnce
 	}
 }
 

@@ -40,6 +40,9 @@ const (
 func (w *world) newNRUE(h *handset) *nrUE {
 	u := &nrUE{UE: w.radios.NewUE(h.sim.IMSI, aka.Keys{K: h.sim.K, OPc: h.sim.OPc}), h: h, heard: map[int]bool{}, strandedAt: -time.Hour}
 	u.Patch, u.Home, u.OnEvent, u.OnPacket = h.sub.cell, h.sim.Home, u.saw, u.received
+	if w.lingers > 0 {
+		u.Lingers = func() time.Duration { return w.between(0, w.lingers) }
+	}
 	u.Camp(w.radios.nowhere)
 	u.beginTexting()
 	return u

@@ -335,9 +335,10 @@ func (c *ueContext) command(event *proxy.Event) {
 		return
 	}
 	c.target = target
-	if !c.edge.proxy.Freeze(c.edge.now(), c.ue, nil) {
+	if !c.edge.proxy.Lend(c.edge.now(), c.ue) {
 		return
 	}
+	c.edge.proxy.Freeze(c.edge.now(), c.ue)
 	w.after(relocationTimer, func() {
 		if c.target == target && (!c.idle || target.gone) {
 			c.cancel()

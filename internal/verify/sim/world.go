@@ -90,6 +90,7 @@ type world struct {
 	gateways    []*gatewayNode
 	edges       []*edgeNode
 	ran         ran
+	lingers     time.Duration           // the longest that a whole edge's UE stays after its Handover Command
 	radios      *radioNetwork           // nil unless the edges are whole
 	contexts    []*ueContext            // every one that any edge has had
 	sealers     map[session.Ref]*sealer // who has sealed under each epoch
