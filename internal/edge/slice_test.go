@@ -145,7 +145,7 @@ func TestASilentSourcesSliceComesBackThoughACoreIsAway(t *testing.T) {
 	r.require(left > 0 && left < aSecond, "its balance is %d", left)
 }
 
-func TestAUEThatSpendsMoreThanItsSliceGoesOnlyWithItsLastState(t *testing.T) {
+func TestAUEThatSpendsMoreThanItsSliceGoesOnlyOnceItsTargetKnows(t *testing.T) {
 	_, _, untilFrozen := sendUntilCommanded(t, admin.Subscriber{}, 1000)
 	const balance = 1006 * largeBytes
 	r, p, _ := sendUntilCommanded(t, admin.Subscriber{Prepaid: true, BalanceBytes: balance}, untilFrozen-3)
@@ -157,18 +157,25 @@ func TestAUEThatSpendsMoreThanItsSliceGoesOnlyWithItsLastState(t *testing.T) {
 	r.requireSpentExactly(p, 10*largeBytes)
 }
 
-func TestAHandoverFailsIfTheUEPassesItsSliceWhileItWaitsForItsTurn(t *testing.T) {
+func TestAUEThatPassesItsSliceWhileItWaitsForItsTurnIsGivenAnother(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	p, q := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1000 * largeBytes})[0], r.a1), r.served(r.a1)
-	r.converse(p, q)
+	hangUp := r.converse(p, q)
 	r.announce(r.a, r.b, 0, 2*second, 20*second)
 	r.wait(2 * second)
 	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
 	r.wait(200 * ms)
 	r.sendLarge(p, p, farEnd, 600)
-	r.wait(4 * second)
-	r.require(r.a1.Heard["HandoverCommand"] == 0, "it was told to go")
-	r.handOver(p, r.b1)
+	hangUp()
+	r.Await(4*second, "it is told to go", func() bool { return r.a1.Heard["HandoverCommand"] == 1 })
+	r.cutOffWithCore()
+	r.wait(2 * second)
+	r.require(r.b.proxyCount("edge_last_states_missed") == 1, "the last state has come")
+	r.sendLarge(p, p, farEnd, 1000)
+	r.Drop = nil
+	r.wait(20 * second)
+	r.spendForAMinute(p, 400*largeBytes)
+	r.requireSpentExactly(p, 40*largeBytes)
 }
 
 // retire takes an edge out of the nodes' file.
