@@ -27,4 +27,10 @@ It waits for 10 s after a snapshot, and no handover begins while it awaits its s
 
 **Found by reading.** The home puts an edge's grant on the shard that its own file names, while the phone asked the shard that had served it. After a core had gained a shard, each would have withdrawn the other's grant. A relayed phone now takes the offer of any shard of the core that it asks.
 
-**What is left.** A target core that is only cut off still sends beacons. The call goes back once those say that the anchor is lost, after 0.7 to 1.8 s in the simulation. If the target edge is cut off from everything, nothing reaches its gNB. The source learns that within 700 ms, and until then sends UEs there.
+## A target that is cut off
+
+**With its edge.** Nothing then reaches its gNB, so the source must not send the UE. It went by whether the mesh still reached that edge, which it does for 700 ms after a cut. Most UEs are told to go within 30 ms of their target's answer, but the ends of a call wait for each other for up to 3 s.
+
+The source now keeps a datagram on its way to the target while a UE waits, and puts the command off as soon as the answers are overdue. Overdue answers alone fail no handover, since a busy edge has those too: after 800 ms the UE goes, unless the mesh has given the edge up. What is left is a cut within about 200 ms before the command, or after it. No core can mend that.
+
+**Its core alone.** That still sends beacons. The call goes back once those say that the anchor is lost, after 0.7 to 1.8 s in the simulation. The promises except that for every call, moving or not.

@@ -147,7 +147,8 @@ func (e *Edge) freeze(u *ue) {
 }
 
 // A target that has fallen silent may only have stalled. A UE that is still served waits stallWait for it, and looks every stallPoll.
-const stallWait, stallPoll = 400 * time.Millisecond, 20 * time.Millisecond
+// By then the mesh knows whether it is cut off.
+const stallWait, stallPoll = 800 * time.Millisecond, 20 * time.Millisecond
 
 // awaitsTarget puts off the command of a UE whose target lags, and reports whether it has.
 func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {

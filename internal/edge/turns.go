@@ -20,6 +20,8 @@ const (
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
 	peerWait = 3 * time.Second
+	// soundEvery is how often the target of one that waits is looked for.
+	soundEvery = 50 * time.Millisecond
 )
 
 // turn is when a UE's HandoverCommand may be sent.
@@ -72,7 +74,8 @@ func (e *Edge) waitForPeer(u, peer *ue) mono.Time {
 
 func (e *Edge) commandAt(u *ue, at mono.Time) {
 	if at > e.now {
-		e.after(&u.timer, at.Sub(e.now), func() { e.commandAt(u, at) })
+		e.proxy.Sound(e.now, u.phone)
+		e.after(&u.timer, min(at.Sub(e.now), soundEvery), func() { e.commandAt(u, at) })
 		return
 	}
 	if peer := e.peerOf(u); peer != nil {

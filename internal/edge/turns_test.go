@@ -97,6 +97,7 @@ func TestAWaitingCallIsNotSentToACoreThatHasFailed(t *testing.T) {
 		"the core dies":                 {false, 600 * ms, time.Minute, 0},
 		"it is cut off with its edge":   {true, 600 * ms, time.Minute, 0},
 		"just 1.5 s before the command": {false, 1500 * ms, time.Minute, 0},
+		"with its edge, 0.25 s before":  {true, 2800 * ms, time.Minute, 0}, // bug 1822
 		"the core only stalls":          {false, 2 * second, 3100 * ms, 1},
 		"its edge stalls with it":       {true, 2500 * ms, 3100 * ms, 1},
 	} {

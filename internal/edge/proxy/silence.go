@@ -65,14 +65,21 @@ func (p *Proxy) reaches(shard session.ShardID) bool {
 	return false
 }
 
-// TargetLags reports whether a UE's target, or the core behind it, is not heard, or has yet to confirm a slice of the credit that the
-// UE needs. Lend then refuses.
-func (p *Proxy) TargetLags(id UE) bool {
-	u := p.find(id)
-	return u != nil && u.prepared && p.targetLags(u)
+// Sound keeps something on its way to the target of a UE that waits for its command. The mesh then finds a cut within a round trip or two.
+func (p *Proxy) Sound(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil && u.prepared {
+		p.oweAck(p.neighbour(u.target))
+	}
 }
 
-func (p *Proxy) targetLags(u *ue) bool {
+// TargetLags reports whether a UE's command had better wait. So it is while Lend would refuse, and while the target's answers are overdue.
+func (p *Proxy) TargetLags(id UE) bool {
+	u := p.find(id)
+	return u != nil && u.prepared && (p.targetIsUnfit(u) || !p.mesh.Usable(p.now, u.target) && p.CanRegister(p.now))
+}
+
+// targetIsUnfit reports whether the target or its core is not heard, or it has yet to confirm a slice of the credit that the UE needs.
+func (p *Proxy) targetIsUnfit(u *ue) bool {
 	return p.targetIsSilent(u) || !p.beam.WithinSlice(u.id.index())
 }
 

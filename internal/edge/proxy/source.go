@@ -101,7 +101,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 }
 
 // Lend follows Prepared, when the UE is told to go to the target. It reports false if the handover is off, and Failed then follows.
-// So it is once the phone has outrun its snapshot, since that may have ended the target's grant, and while TargetLags.
+// So it is once the phone has outrun its snapshot, since that may have ended the target's grant, and while the target is unfit.
 func (p *Proxy) Lend(now mono.Time, id UE) bool {
 	u := p.at(now, id)
 	switch {
@@ -109,7 +109,7 @@ func (p *Proxy) Lend(now mono.Time, id UE) bool {
 		return false
 	case u.isCommanded():
 		return true
-	case u.outrun || p.targetLags(u):
+	case u.outrun || p.targetIsUnfit(u):
 		p.fail(u, session.CauseTargetNotReady, nil)
 		return false
 	}
