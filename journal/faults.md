@@ -1023,3 +1023,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2503 | [A UE's move that no log had was missing from its history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestEveryMoveIsInItsHistory` |
 | 2504 | [A thawed source outran its receiver's window, and the target's repeat was taken again](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestAThawedSourcesBacklogDoesNotHaveItsTargetsRepeatTakenTwice` |
 | 1804 | [Lost data had no line in a history](histories-say-what-was-witnessed.md#lost-data) | Fixed | `TestAHistoryHasTheDataThatWasLost` |
+| 2522 | A starved pair lost all its records with no fault. The mirror released a pairing that the witnesses had granted it, and the active member heard of its loss before the release. The model had no promise that some member keeps the records. | Fixed: a loser that serves waits for the other's word | `TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing` |

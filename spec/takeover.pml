@@ -10,7 +10,7 @@
  * mirror has released it. So a change of witness is a release, and then a new pairing. */
 #include "check.h"
 
-bit one_sealer, keeps_association, never_overbills, one_copy, little_unbilled, one_successor, one_beginner, none_late;
+bit one_sealer, keeps_association, never_overbills, one_copy, little_unbilled, one_successor, one_beginner, none_late, records_last;
 
 #define R_GATE          1 /* breaks one_sealer: a member sends nothing of a turn until its mirror has answered for that turn */
 #define R_SACK          2 /* breaks keeps_association: not even a SACK */
@@ -27,6 +27,7 @@ bit one_sealer, keeps_association, never_overbills, one_copy, little_unbilled, o
 #define R_EMPTY        13 /* breaks one_successor: a member that can get no verdict gives up its records */
 #define R_WHOLE_TURN   14 /* breaks never_overbills: a process that is killed in mid-turn leaves the turn before */
 #define R_FRESH        15 /* breaks none_late: a member sends only on a fresh answer, and its mirror claims only when that is stale */
+#define R_LOSER        16 /* breaks records_last: a member that loses its claim keeps its records, since the winner may release the pairing */
 
 #ifndef TURNS
 #define TURNS 2
@@ -184,7 +185,13 @@ proctype member(byte m) {
 		when(claimed[m] != decided, decisions++; decided = claimed[m]; winner = m);
 		if
 		:: winner == m || !KEPT(R_WITNESS) -> verdict[m] = claimed[m]
-		:: else -> if :: role[m] == ACTIVE -> clear() :: else -> pairing[m] = 0; claimed[m] = 0 fi
+		:: else ->
+			if
+			:: role[m] == MIRROR -> pairing[m] = 0; claimed[m] = 0
+			:: role[m] == ACTIVE && (role[OTHER] != MIRROR || life[OTHER] != mirrorLifeOf[pairing[m]] || !KEPT(R_LOSER)) ->
+				promise(records_last, role[OTHER] != MIRROR || faults > 0); clear()
+			:: else
+			fi
 		fi
 	}
 	:: d_step { claimed[m] != 0 && verdict[m] == claimed[m] && (pairing[m] == claimed[m] || !KEPT(R_RELEASED)) -> goOnAlone() }

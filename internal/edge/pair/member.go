@@ -94,7 +94,8 @@ type Member struct {
 	over     string        // why, if it is
 	silent   time.Duration // for how long it has run without hearing what it needs of the other
 	claims   bool
-	stuck    time.Duration // for how long the witnesses have answered that claim with no verdict
+	stuck    time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
+	lost     bool          // they have refused it, while it serves: see lose
 
 	link   link
 	panel  panel
@@ -234,6 +235,8 @@ func (m *Member) hearPartner(d udp.Datagram) {
 		m.stepDown("the other member has taken over")
 	case m.seat.terms.id != 0 && p.released == m.seat.terms.id:
 		m.goOnAlone()
+	case m.lost && p.role != Mirror:
+		m.stepDown("the witnesses have given its pairing to the other member")
 	default:
 		m.hearAsActive(p)
 	}
@@ -263,7 +266,7 @@ func (m *Member) Flush(now mono.Time) (next mono.Time) {
 	case Empty, Copying:
 	}
 	if m.claims && m.stuck >= giveUpAfter {
-		m.lose("the witnesses have forgotten its pairing, so the other member may have gone on")
+		m.giveUp()
 		return now
 	}
 	return min(next, m.askWitnesses(), m.speak())
@@ -315,9 +318,17 @@ func (m *Member) win() {
 	m.goOnAlone()
 }
 
-func (m *Member) lose(why string) {
+// lose follows a majority of refusals. A mirror may have released the pairing before it knew that it had won, and then only this
+// member has records to go on from. So one that serves keeps them until it hears what the other has done. Its gate stays shut.
+func (m *Member) lose() {
+	if m.lost = m.seat.serves; !m.lost {
+		m.release()
+	}
+}
+
+func (m *Member) giveUp() {
 	if m.seat.serves {
-		m.stepDown(why)
+		m.stepDown("the witnesses have forgotten its pairing or given it away, so the other member may have gone on")
 	} else {
 		m.release()
 	}
@@ -343,7 +354,7 @@ func (m *Member) goOnAlone() {
 }
 
 func (m *Member) leavePairing() {
-	m.seat.terms, m.claims = terms{}, false
+	m.seat.terms, m.claims, m.lost = terms{}, false, false
 	m.seat.save()
 	m.link.hurry()
 	m.panel.askAt = m.now

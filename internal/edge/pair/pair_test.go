@@ -258,6 +258,25 @@ func TestMembersThatAreCutApartLeaveOnlyTheirLastTurnsUnbilled(t *testing.T) {
 	}
 }
 
+// Bug 2522. The witnesses grant the mirror's claim. It releases the pairing before it hears so, and that word is late.
+func TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing(t *testing.T) {
+	y := settledToy(t, 1)
+	active, mirror := y.awaitPair(ms)
+	active.Pause(70 * ms)
+	mirror.Deafen(65 * ms)
+	y.run(64 * ms)
+	mirror.CutFromWitnesses(100 * ms)
+	y.run(6*ms + 30*time.Microsecond)
+	y.Split(100 * ms)
+	y.run(90 * ms)
+	if mirror.Role() != pair.Copying {
+		t.Fatalf("the mirror is %v", mirror.Role())
+	}
+	y.run(pairtest.Settled)
+	y.awaitPair(time.Second)
+	y.requireUnharmed(200 * ms)
+}
+
 func TestAPairOutlivesEachFaultAtEachStepOfATurn(t *testing.T) {
 	for _, fault := range pairtest.Faults {
 		t.Run(fault.Name, func(t *testing.T) {

@@ -149,7 +149,7 @@ func (m *Member) countVerdicts() {
 	case found[witness.Won] > half:
 		m.win()
 	case found[witness.Lost] > half:
-		m.lose("the witnesses have given its pairing to the other member")
+		m.lose()
 	}
 }
 
