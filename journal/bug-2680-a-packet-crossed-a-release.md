@@ -23,3 +23,18 @@ The same at 31 to 33 s strands a UE. That the four runs took this way is inferre
 | **Hold new downlink, and wait 100 ms, if the gNB has yet to answer for a packet.** | Chosen. To the gNB it is a slow N2. A later packet pages the UE. |
 
 A gNB that answers no Echo Request has no unanswered packets, so its releases do not wait. Uplink that crosses a release is still lost, in the gNB, and is not billed.
+
+## Bug 2681: a call crossed it
+
+With all 2,625 calls dialled at once, half of the runs dropped 3 to 50 before any storm. Those UEs had attached just 2 s before, so their gNB was asking to release them.
+The first frames passed, the release came, and the Service Request then waited 300 to 1,100 ms behind all the others. Four slower processors never showed it.
+
+| six runs each, in turn | calls dropped |
+|---|---|
+| Before | 0, 0, 0, 39, 50, 13 |
+| A UE that is talking when its request is read is not released, as TS 38.413 8.3.2.2 allows | 0, 1, 2, 2, 0; and 12 on a host that stalled the edge |
+
+The rest had spoken only after the command was sent. Such a UE's next first message now passes the queue.
+
+**What failed.** To ignore the request at once left a UE connected that had just hung up, and a gNB need not ask again. So the edge looks again after 400 ms.
+The test gNB used to hand over no UE whose release it had asked for, for ever. It now waits a second.

@@ -1011,7 +1011,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2382 | [A target waited 30 minutes for a source that had lost its records](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
 | 2600 | A prepaid UE overdrew by 2 kB. Its receiver was a lying phone in two halves: one denied 5 kB, which the other then admitted | A limit | `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits`. The seeds of edges do not yet recognise it. |
-| 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits 100 ms for it | `TestIdleUEs` |
+| 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits for it | `TestIdleUEs` |
 | 2570 | [A starved edge told UEs of their bars up to 43 s late](starved-edges.md#a-bar-was-late-2570) | Fixed | `TestStarvedEdges` |
 | 2571 | [Starved edges left UEs unserved behind voice that nobody heard](starved-edges.md#ues-went-unserved-2571) | Fixed, down to the time that the moves themselves need | `TestSignallingsShareGrowsWithItsWait`, `TestALargeBatchIsTakenInPartsThatAge`, `TestStarvedEdges` |
 | 2572 | A UE went by Xn to another gNB and back while its edge was being taken over. The gNB's error about the connection's former ID closed the present one, so the UE heard no page. | Fixed | `TestStarvedEdges` |
@@ -1024,3 +1024,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2504 | [A thawed source outran its receiver's window, and the target's repeat was taken again](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestAThawedSourcesBacklogDoesNotHaveItsTargetsRepeatTakenTwice` |
 | 1804 | [Lost data had no line in a history](histories-say-what-was-witnessed.md#lost-data) | Fixed | `TestAHistoryHasTheDataThatWasLost` |
 | 2522 | A starved pair lost all its records with no fault. The mirror released a pairing that the witnesses had granted it, and the active member heard of its loss before the release. The model had no promise that some member keeps the records. | Fixed: a loser that serves waits for the other's word | `TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing` |
+| 2681 | [A call that began as its UE was being released dropped, behind the others that dialled](bug-2680-a-packet-crossed-a-release.md#bug-2681-a-call-crossed-it) | Fixed | `TestIdleUEs`, `TestOpenings` |

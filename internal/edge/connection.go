@@ -34,7 +34,7 @@ type connection struct {
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
-	// inactive says that its gNB has asked for its release, which waits until releaseAt. Downlink is held meanwhile.
+	// inactive says that its gNB has asked for its release, which waits until releaseAt. Downlink is held meanwhile, unless the UE is in a call.
 	inactive  bool
 	releaseAt timer
 
@@ -110,27 +110,53 @@ func (e *Edge) unexpected(c *connection, ids n2.IDs) {
 	e.send(c, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: &ids.AMF, RAN: &ids.RAN}, Cause: n2.NotCompatibleWithState})
 }
 
-// lastPacketWait is how long the release of an inactive UE waits for downlink that is on its way.
-const lastPacketWait = 100 * time.Millisecond
+const (
+	// lastPacketWait is how long the release of an inactive UE waits for downlink that is on its way.
+	lastPacketWait = 100 * time.Millisecond
+	// A UE is talking for talkLasts after a frame, since a silent caller has one every 160 ms. Its release waits twice as long.
+	talkLasts = 200 * time.Millisecond
+)
 
-// releaseRequested takes a UE Context Release Request. One for inactivity may have crossed a packet. N2 can overtake N3,
-// and a gNB drops what it has yet to transmit when the command comes, so that packet would be lost, and billed.
+// releaseRequested takes a UE Context Release Request. One for inactivity may have crossed a packet, or the start of a call.
+// N2 can overtake N3, and a gNB drops what it has yet to transmit when the command comes, so that packet would be lost, and billed.
 func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	switch u := c.ue; {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
-	case u.hasPhone && e.proxy.HasUnproven(u.phone):
-		e.releaseSoon(c)
+	case e.isTalking(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
+		e.releaseIfQuiet(c)
 		e.steer(u)
 	default:
 		e.release(c, cause)
 	}
 }
 
-func (e *Edge) releaseSoon(c *connection) {
+func (e *Edge) isTalking(u *ue) bool { return u.voice.inCall && e.now.Sub(u.voice.heard) < talkLasts }
+
+// releaseIfQuiet releases a connection after a wait, unless it then carries a call (TS 38.413 8.3.2.2).
+func (e *Edge) releaseIfQuiet(c *connection) {
 	c.inactive = true
-	e.after(&c.releaseAt, lastPacketWait, func() { e.release(c, n2.UserInactivity) })
+	wait := lastPacketWait
+	if e.isTalking(c.ue) {
+		wait = 2 * talkLasts
+	}
+	e.after(&c.releaseAt, wait, func() {
+		if u := c.ue; u != nil && e.isTalking(u) {
+			c.inactive = false
+			e.touchConn(c)
+			e.steer(u)
+		} else {
+			e.release(c, n2.UserInactivity)
+		}
+	})
+}
+
+// expectCaller follows voice on a connection that is being released. That call is silent until its UE has another, so it need not queue for one.
+func (e *Edge) expectCaller(c *connection) {
+	if u := e.byPhone[c.phone]; u != nil && u.conn == nil {
+		e.openings.seek(u.tmsi, 0)
+	}
 }
 
 // release has the gNB end a connection (TS 38.413 8.3.3). Its UE is at once without it.

@@ -16,7 +16,7 @@ import (
 // A whole footprint can wake at once, which takes seconds of the loop's time. So the first messages of new connections wait here,
 // unread, for the time that packets and handovers leave. These are taken in order:
 //
-//  1. those of UEs that are being paged to be told of a bar, or of their session's end
+//  1. those of UEs that are being paged to be told of a bar, or of their session's end, and of those whose call has crossed their release
 //  2. those that ask for emergency services
 //  3. all others
 //  4. pages for packets, which wait while any message has waited long

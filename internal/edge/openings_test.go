@@ -34,6 +34,23 @@ var openingStories = []story{
 		r.a.full = false
 		r.Await(second, "the others have their packets", allHaveHeard(others))
 	}},
+	{"bug 2681: a UE whose call has crossed its release passes those that are waking", func(r *rig) {
+		all, p := r.sleepers(20, 7), r.served(r.a1)
+		r.wait(second)
+		r.a.full = true
+		for _, other := range all {
+			r.sendUp(other, false)
+		}
+		r.a1.hearsAt = r.Now().Add(50 * ms)
+		r.a1.Release(p.UE)
+		hangUp := r.call(p)
+		r.wait(second)
+		r.require(r.a1.Heard["UEContextReleaseCommand"] > len(all) && r.a.Waking() == len(all), "%d are waking", r.a.Waking())
+		r.require(p.Serving() && r.longestGap(p.up) < 100*ms, "the far end hears nothing for %v from %v", r.longestGap(p.up), p)
+		hangUp()
+		r.a.full = false
+		r.wait(second)
+	}},
 	{"UEs wake in the order in which they asked, and no more in a turn than it has room for", func(r *rig) {
 		all := r.sleepers(100, 7)
 		r.a.full = true

@@ -81,6 +81,9 @@ func (e *Edge) carryUplink(c *connection, n session.Network, packet session.Pack
 			return
 		}
 	}
+	if c.ue == nil && !c.handedOver && isVoice(packet) {
+		e.expectCaller(c)
+	}
 	e.budget.current.carried++
 	e.proxy.Send(e.now, c.phone, packet)
 	if c.ue != nil && isVoice(packet) {
@@ -151,7 +154,7 @@ func (e *Edge) steerDownlink(u *ue) {
 		return
 	}
 	e.proxy.ShareAddress(u.phone, u.sessions[session.SOS].exists() && u.sessions[session.SOS].address == u.address)
-	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive || u.conn.gnb.path.down || u.departure.holdsDownlink() {
+	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive && !u.voice.inCall || u.conn.gnb.path.down || u.departure.holdsDownlink() {
 		e.proxy.Hold(u.phone)
 		return
 	}

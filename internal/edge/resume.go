@@ -50,7 +50,7 @@ func (e *Edge) resumeConn(u *ue, r *connectionRecord) {
 		e.awaitSettling(c)
 	}
 	if c.inactive {
-		e.releaseSoon(c)
+		e.releaseIfQuiet(c)
 	}
 }
 

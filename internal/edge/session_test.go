@@ -146,7 +146,7 @@ var idleStories = []story{
 					r.a.resume()
 				}
 				r.Await(second, fmt.Sprint("the UE hears a packet that was sent ", lead, " before"), func() bool { return len(p.down.heard) == p.down.sent })
-				r.wait(200 * ms)
+				r.wait(300 * ms)
 				r.require(lead < 10*ms || !p.Connected(), "the UE is not released")
 			}
 		}
@@ -161,6 +161,18 @@ var idleStories = []story{
 		r.Await(second, "it arrives", func() bool { return len(p.down.heard) == p.down.sent })
 		r.require(p.Pages == 1, "the UE has answered %d pages", p.Pages)
 		r.requireExactBills()
+	}},
+	{"bug 2681: a call that begins while a request to release its UE is on its way keeps its connection", func(r *rig) {
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(100 * ms)
+		r.a1.Release(p.UE)
+		r.wait(2 * second)
+		r.require(r.a1.Heard["UEContextReleaseCommand"] == 0 && p.HasVoiceFlow, "the UE is %v", p)
+		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "it cannot be handed over")
+		r.wait(second)
+		hangUp()
+		r.sleep(p)
 	}},
 	{"an idle UE's own packet wakes it", func(r *rig) {
 		p := r.served(r.a1)

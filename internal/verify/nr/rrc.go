@@ -114,9 +114,13 @@ func (r *rrc) drop() {
 	r.down((*UE).released)
 }
 
+// releaseAnswerWait is how long a gNB awaits a release that it has asked for, and hands that UE over to nobody.
+const releaseAnswerWait = time.Second
+
 func (r *rrc) askForRelease(cause aper.Enumerated) {
 	if !r.dropped && r.amf != nil {
 		r.releasing = true
+		r.gnb.network.Clock.After(releaseAnswerWait, func() { r.releasing = false })
 		r.send(&ngap.UEContextReleaseRequest{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(cause)})
 	}
 }
