@@ -1025,3 +1025,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1804 | [Lost data had no line in a history](histories-say-what-was-witnessed.md#lost-data) | Fixed | `TestAHistoryHasTheDataThatWasLost` |
 | 2522 | A starved pair lost all its records with no fault. The mirror released a pairing that the witnesses had granted it, and the active member heard of its loss before the release. The model had no promise that some member keeps the records. | Fixed: a loser that serves waits for the other's word | `TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing` |
 | 2681 | [A call that began as its UE was being released dropped, behind the others that dialled](bug-2680-a-packet-crossed-a-release.md#bug-2681-a-call-crossed-it) | Fixed | `TestIdleUEs`, `TestOpenings` |
+| 2682 | A successor forgot the tunnels of a gNB whose association had ended before it had restored their UEs, so it billed the packets that this gNB then refused | Fixed: it keeps their owners for one round | `TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess` |

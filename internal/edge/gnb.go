@@ -92,6 +92,7 @@ func (g *gnb) inOrder(wanted func(*connection) bool) (list []*connection) {
 
 // dropConnections forgets all of a gNB's connections.
 func (e *Edge) dropConnections(g *gnb) {
+	e.retireInherited(g)
 	e.disinherit(n2.GNBID(g.ID))
 	for _, c := range g.inOrder(func(*connection) bool { return true }) {
 		e.closed(c)

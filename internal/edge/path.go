@@ -55,6 +55,7 @@ type path struct {
 	overflowIn uint64        // the latest whose answer the edge's own socket may have dropped
 	early      []earlyAnswer // those beyond answeredIn, by round
 	former     []formerTunnel
+	orphans    orphans
 	mute       backoff
 	limit      echoLimit
 	timer      timer

@@ -44,8 +44,33 @@ func (e *Edge) retireTunnel(p *path, t n2.Tunnel, phone proxy.UE) {
 	}
 }
 
+// orphans is the downlink tunnels of connections that ended before a successor had restored them, with their UEs.
+type orphans struct {
+	owners map[n2.Tunnel]proxy.Serial
+	round  uint64 // whose answer follows any refusal
+}
+
+// retireInherited is retireTunnel for all those of a gNB. It restores no UE, so it cannot tell which have unproven packets.
+func (e *Edge) retireInherited(g *gnb) {
+	p, owners := &g.path, map[n2.Tunnel]proxy.Serial{}
+	e.forEachInherited(n2.GNBID(g.ID), func(id n2.AMFID, _ *connectionHead) {
+		if r := (&connectionRecord{conn: &connection{}, clock: e.records().Clock()}); e.read(records.Connection, uint64(id), r) {
+			for n := range r.tunnels.active().All() {
+				owners[r.tunnels[n].downlink] = r.phone // which outlasts a release
+			}
+		}
+	})
+	if len(owners) > 0 && p.Answers {
+		e.usePath(g)
+		p.orphans = orphans{owners, p.usedIn}
+	}
+}
+
 // forgetSettledTunnels follows the settling of a round.
 func (e *Edge) forgetSettledTunnels(p *path) {
+	if p.orphans.round <= p.Settled {
+		p.orphans = orphans{}
+	}
 	p.former = slices.DeleteFunc(p.former, func(t formerTunnel) bool {
 		if t.round <= p.Settled {
 			e.records().Delete(records.FormerTunnel, t.id)
@@ -76,6 +101,10 @@ func (e *Edge) packetRefused(g *gnb, t n2.Tunnel) {
 	e.restoreByDownlink(t)
 	if c := e.byDownlink[t]; c != nil && c.gnb == g {
 		e.proxy.WriteOff(e.now, c.phone, &p.Path, p.usedIn)
+	}
+	if owner, orphaned := p.orphans.owners[t]; orphaned {
+		phone := e.proxy.Restore(e.now, owner) // which puts its packets in the present round
+		e.proxy.WriteOff(e.now, phone, &p.Path, p.usedIn)
 	}
 	for _, former := range p.former {
 		if former.Tunnel == t {

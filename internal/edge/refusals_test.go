@@ -71,6 +71,26 @@ func TestPacketsWhoseRefusalReachesASuccessorAreNotBilled(t *testing.T) {
 	}
 }
 
+// Bug 2682.
+func TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.refusedInATakeover(func(p *phone) {
+			if released {
+				r.a1.deaf = true
+				p.Deregister(true)
+			}
+		})
+		r.wait(90 * ms)
+		r.a.start()
+		r.a1.deaf = false
+		r.a1.connect()
+		r.wait(2 * second)
+		r.require(len(p.refusedAt) == 10, "the gNB has refused %d packets", len(p.refusedAt))
+		r.requireExactBills()
+	}
+}
+
 // A limit. The successor hears just what it would have if the gNB had taken those packets.
 func TestOnlyUnprovenPacketsAreBilledIfNoEdgeHearsTheirRefusal(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
