@@ -82,9 +82,12 @@ Every run is listed here, and nothing is subtracted.
 | run | commit | seed | verdict | calls dropped | gap p50; p99.9, ms | what happened |
 |---|---|---|---|---|---|---|
 | Pilot 1 | 8473d806 | 65 | Fail | 4,893 of 5,000 | 6,603; 19,956 | The lab's fault: all 15 nodes ran on one machine. 5,652 UEs were stranded, one waited 5.2 s in a handover, and the bills were exact. |
+| Pilot 2 | 0f02a7de | 65 | Fail | 0 of 5,000 | 43; 132 | Only the bound of 50 ms was missed. Every promise held, and no UE was stranded. The longest silence was 182 ms. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
 The trial now counts only what is stolen beyond the median, and the script does not go on with too few hosts. That changes which machines play, and no verdict's rule.
 
-The pods did fit: each was half busy, and sent 27,000 to 32,000 packets a second. But the trial measured only 23,000 to 36,000, where that one host of nodes later took 100,000. So a pod will usually count as full, and its stalls will void nothing.
+**Pilot 2.** The pods fit, at 48 to 58% of their processors. Each sent 47,000 to 54,000 packets a second, where 31,000 had been reckoned. The trial measures only 31,000 to 51,000, so a pod counts as full, and its stalls void nothing.
+The monitors saw one stall of over 100 ms. The recorders saw shorter ones: 48 at a plane's node that had 10% of its time stolen, and 49 at the edges of the pod that had 9% stolen, against 3 and 14 in the other pods.
+The lab's own sending was 16 ms late at its p99.9, against 4 on one quiet machine. So part of the tail is the hosts', and the rule forgives none of it.
