@@ -55,9 +55,22 @@ A slice and a hold each gave up on a silent edge after ten minutes. Now both wai
 
 Writing the test for each way of leaving found two more faults. A slice was freed after 15 s if its session ended (2520), and the edge itself dropped its counts after 30 minutes (2521).
 
-The answer only lifts a floor, and frees nothing sooner than before. An edge may have forwarded some packets of its epoch to another, so its word does not cover all of its core's figure.
+An edge may have forwarded some packets of its epoch to another, so its word does not cover all of its core's figure. That is dropped once all the session's edges have answered.
 
 A home knows the edges of only a session's last three secrets. So a slice's first question now logs its source, for a hold that may come many handovers later.
+
+## 2262: what nine starved audits showed
+
+Each ran `edges` with 1,100 phones on two processors. In six, the edges were still starved at the roll call: 11 of 213 prepaid UEs missed it, and 337 of 1,673 others. That says nothing of credit. So three more were given four processors after 72 s.
+
+| seed | what showed | cause |
+|---|---|---|
+| 153 | 6,155 bytes unusable, 76 sessions lost, 24 UEs underbilled | The pair had lost its records with no fault (2522). With no last word, its UEs' holds ran ten minutes. |
+| 152 | 4,701 bytes unusable, after two new registrations | It fits such a hold. The record did not have the held bytes, and now does. |
+| 153 | A native phone overdrew by 344 bytes after a restart | Not traced (2523). A core's reckoning allows its replicas 700 ms for their last readings, which a starved one may miss. |
+| 151 | Three UEs of one cell lacked 2 to 18 kB | It fits one piece of a backlog, at a takeover that no fault had caused (2524). |
+
+An edge had a last word only if it had kept its records, had shared the epoch with no other, and had nothing unproven. A starved one often fails one of those. The home's question needs none of them, so those holds now end after 15 s.
 
 ## 999: what is left, and what would fix it
 

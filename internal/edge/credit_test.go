@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -186,11 +187,13 @@ func TestARescuedUEHasNothingHeldForWhatAnotherHasTaken(t *testing.T) {
 
 // A limit. An edge that is only cut off would have that downlink billed.
 func TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired(t *testing.T) {
-	t.Run("it returns with no memory", func(t *testing.T) { heldUntil(t, func(r *rig) { r.reboot(r.a) }) })
-	t.Run("it is retired", func(t *testing.T) { heldUntil(t, func(r *rig) { r.retire(r.a) }) })
+	for _, after := range []time.Duration{0, 11 * time.Minute} { // the first is bug 2262
+		t.Run(fmt.Sprint("it returns with no memory after ", after), func(t *testing.T) { heldUntil(t, after, func(r *rig) { r.reboot(r.a) }) })
+		t.Run(fmt.Sprint("it is retired after ", after), func(t *testing.T) { heldUntil(t, after, func(r *rig) { r.retire(r.a) }) })
+	}
 }
 
-func heldUntil(t *testing.T, then func(r *rig)) {
+func heldUntil(t *testing.T, after time.Duration, then func(r *rig)) {
 	t.Parallel()
 	const aSecond = 50 * 88
 	r := newRig(t, federation.Access{}, nil)
@@ -206,7 +209,7 @@ func heldUntil(t *testing.T, then func(r *rig)) {
 	r.wait(time.Minute)
 	held := r.atHome(p).HeldBytes
 	r.require(held > 0 && held <= 3*aSecond/2 && p.Sessions == 1, "%d bytes are held, and it has had %d sessions", held, p.Sessions)
-	r.wait(11 * time.Minute)
+	r.wait(after)
 	r.require(r.atHome(p).HeldBytes == held, "%d bytes are held, of %d", r.atHome(p).HeldBytes, held)
 	then(r)
 	r.wait(15 * second)

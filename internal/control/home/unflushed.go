@@ -16,6 +16,8 @@ import (
 // Only an edge knows how much of its last downlink it has sent on. One that is dead looks like one that is cut off, and will have that
 // billed however late it returns. So no time frees that credit. The home asks the edge until it has handed its counts in, or has
 // been retired. A hold waits for that, and so does a reserved slice: see phone/slice.go.
+//
+// An edge may have forwarded some of its epoch's packets to the next. So the cores' figures are dropped only when all have answered.
 
 const (
 	// flushesPerBeat bounds the questions to one edge, which may be away for long.
@@ -30,13 +32,15 @@ const (
 type unflushed struct {
 	edge  session.NodeID
 	epoch session.Epoch
-	bytes uint64 // at most; zero until the epoch's core has reckoned
+	bytes uint64 // at most; zero until the epoch's core has reckoned, and once it is heard
+	heard bool
 }
 
 func (u *unflushed) code(c *wire.Codec) {
 	wire.Int(c, &u.edge)
 	wire.Int(c, &u.epoch)
 	wire.Int(c, &u.bytes)
+	c.Bool(&u.heard)
 }
 
 // SourceSilent records that a session keeps a slice for an epoch's edge. A hold must know that edge, however often the UE moves on.
@@ -90,12 +94,14 @@ func (hs *holds) boundEdges(h *hold) {
 	t := hs.tabs.Get(h.session)
 	for i := range h.edges {
 		u := &h.edges[i]
-		u.bytes = t.ReservedFor(u.epoch)
+		u.bytes, u.heard = t.ReservedFor(u.epoch), false
 		if h.ending != detached {
 			u.bytes = max(u.bytes, t.UnreportedUnder(u.epoch))
 		}
 	}
-	h.edges = slices.DeleteFunc(h.edges, func(u unflushed) bool { return u.bytes == 0 })
+	if !slices.ContainsFunc(h.edges, func(u unflushed) bool { return u.bytes > 0 }) {
+		h.edges = nil
+	}
 }
 
 // withEdges returns the least that a hold may fall to.
@@ -128,9 +134,21 @@ func (hs *holds) EdgeFlushed(m *EdgeFlushed) {
 
 func (hs *holds) stopAwaiting(id session.ID, heard func(unflushed) bool) {
 	for _, h := range hs.ofSession(id) {
-		if h.edges = slices.DeleteFunc(h.edges, heard); h.beats == holdBeats {
-			hs.revise(h, func() { h.guess = hs.stillOpen(h) })
+		for i, u := range h.edges {
+			if heard(u) {
+				h.edges[i].bytes, h.edges[i].heard = 0, true
+			}
 		}
+		if h.beats < holdBeats {
+			continue
+		}
+		if !slices.ContainsFunc(h.edges, func(u unflushed) bool { return !u.heard }) {
+			for _, u := range h.edges {
+				hs.tabs.Get(id).Conclude(u.epoch)
+			}
+			h.edges = nil
+		}
+		hs.revise(h, func() { h.guess = hs.stillOpen(h) })
 	}
 }
 
@@ -146,7 +164,7 @@ func (b *Bookkeeper) askEdges(now mono.Time, t *federation.Topology) {
 	asked := map[session.NodeID]int{}
 	for _, h := range b.state.Holds.list {
 		for _, u := range h.edges {
-			if h.beats < holdBeats || asked[u.edge] == flushesPerBeat {
+			if h.beats < holdBeats || u.heard || asked[u.edge] == flushesPerBeat {
 				continue
 			}
 			asked[u.edge]++
@@ -179,7 +197,7 @@ func (b *Bookkeeper) Flushed(now mono.Time, from session.NodeID, answer *peer.Fl
 		b.flushes[m] = flushInquiry{now, true}
 	}
 	for _, h := range b.state.Holds.ofSession(m.ID) {
-		if slices.ContainsFunc(h.edges, func(u unflushed) bool { return u.edge == from && u.epoch == m.Epoch }) {
+		if slices.ContainsFunc(h.edges, func(u unflushed) bool { return u.edge == from && u.epoch == m.Epoch && !u.heard }) {
 			b.post.Propose(&m, false)
 			return
 		}

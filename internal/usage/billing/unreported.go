@@ -153,6 +153,13 @@ func (u *unreported) overtaken(f figure, missed Missed) bool {
 	})
 }
 
+// Conclude takes it that an epoch's edge has had its session.LastWord. A nil Tab has nothing to conclude.
+func (t *Tab) Conclude(e session.Epoch) {
+	if t != nil {
+		t.NoteUnreported(session.LastWord(session.Account{Session: t.Session, Credit: t.latest().balance()}, e), Source{Ownership: Ownership{Epoch: e}})
+	}
+}
+
 // concluded reports whether an epoch's edge has had its session.LastWord, which is kept as a figure of that epoch.
 func (u *unreported) concluded(e session.Epoch) bool {
 	word := session.LastWord(session.Account{}, e)

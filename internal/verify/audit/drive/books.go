@@ -137,7 +137,7 @@ func (r *run) closeBooks(ctx context.Context) error {
 }
 
 func (r *run) noteView(i int, view model.SubscriberView) error {
-	e := record.Event{Kind: record.View, At: r.clock(), Phone: i, Version: session.Version(view.Version), Barred: view.Barred, Balance: view.BalanceBytes}
+	e := record.Event{Kind: record.View, At: r.clock(), Phone: i, Version: session.Version(view.Version), Barred: view.Barred, Balance: view.BalanceBytes, Bytes: int64(view.HeldBytes)}
 	if s := view.Session; s != nil {
 		address, err := netip.ParseAddr(s.Address)
 		if err != nil {

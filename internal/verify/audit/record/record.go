@@ -105,7 +105,7 @@ const (
 	Cursor Kind = "cursor"
 	// Commit is an acknowledged move of a cursor: Home, Position.
 	Commit Kind = "commit"
-	// View is the home's last word on a subscriber: Version, Barred, Balance, Address, Epoch, Core.
+	// View is the home's last word on a subscriber: Version, Barred, Balance, Bytes (what is held of that), Address, Epoch, Core.
 	View Kind = "view"
 	// Rebarred is the home's last word on a subscriber that one desk unbarred, and that
 	// another then read and barred: Since (when the bar was answered), Barred, Text (the IMSI).
