@@ -163,6 +163,16 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 	return answer
 }
 
+// PreparesHandover reports whether a request is of an edge that does not have the UE yet, and rescues nobody.
+func (mb *mobility) PreparesHandover(g *GiveSecret) bool {
+	l := mb.sessions.Get(g.Held.ID)
+	if l == nil || l.secrets == nil || g.Rescue {
+		return false
+	}
+	hasArrived := g.Edge == l.secrets.edge && g.Held.Epoch == l.secrets.latest // before the home has heard so
+	return g.At.Radio != l.whereabouts.Radio && !hasArrived
+}
+
 // HoldsFor reports whether the home sees to it that a request's edge spends no credit which another edge may have spent.
 func (mb *mobility) HoldsFor(g *GiveSecret) bool { return g.Rescue && mb.AtLevel(level.V5) }
 

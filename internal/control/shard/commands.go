@@ -64,6 +64,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	m := s.machine
 	if s.lead != nil {
 		s.lead.awaited.applying(command)
+		m.streams.Routine = s.isRoutine(command)
+		defer func() { m.streams.Routine = false }()
 		if s.lead.bulk.arrived(command) {
 			defer s.lead.watchFeeds()()
 		}

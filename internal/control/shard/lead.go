@@ -42,12 +42,13 @@ type lead struct {
 	serving     *serving.Leader
 	texts       *smsc.Leader
 
-	level    level.Level // of the entries that it writes
-	entry    []byte      // being filled
-	entries  [][]byte    // full, and waiting for the log
-	awaited  awaited
-	dueAt    mono.Time
-	loggedAt mono.Time
+	level        level.Level // of the entries that it writes
+	entry        []byte      // being filled
+	entries      [][]byte    // full, and waiting for the log
+	awaited      awaited
+	dueAt        mono.Time
+	loggedAt     mono.Time
+	gathersUntil mono.Time // see routine.go
 
 	senders     map[stream.Key]*stream.Sender
 	receivers   map[stream.Key]*stream.Receiver
@@ -117,13 +118,21 @@ func (l *lead) add(command wire.Coder, urgent bool) {
 	switch {
 	case len(l.entry) >= entryBytes:
 		l.seal()
+	case urgent && l.s.isRoutine(command):
+		l.gather()
 	case urgent:
 		l.dueAt = min(l.dueAt, l.loggedAt.Add(urgentEvery))
-	case l.s.ground:
+	case l.s.ground && !isFeed(command):
 		l.dueAt = min(l.dueAt, l.s.now.Add(lazyOnGround))
 	default:
 		l.dueAt = min(l.dueAt, l.s.now.Add(lazyInOrbit))
 	}
+}
+
+// isFeed tells what a ground shard takes as a serving core or an anchor. A handover may be waiting for that.
+func isFeed(command wire.Coder) bool {
+	in, is := command.(*inbound)
+	return is && in.batch.Lane == stream.Feed
 }
 
 // open starts an entry with its format and the agreed time.
@@ -268,6 +277,7 @@ func (l *lead) flush() mono.Time {
 			if !due {
 				break
 			}
+			l.relax(o, &b)
 			s.post.ToLeader(o.Key.Peer, &b)
 		}
 	}

@@ -71,6 +71,9 @@ type Outbox struct {
 	marks  []mark
 	urgent Position // one past the last urgent entry
 
+	set      *Set     // or nil
+	pressing Position // likewise, but for those that were Routine. It is not replicated.
+
 	sum        Sum      // before first
 	summedFrom Position // an earlier release made the entries before it
 }
@@ -91,7 +94,13 @@ func (o *Outbox) Append(entry []byte, opt Options) {
 	if opt.Urgent {
 		o.urgent = o.End()
 	}
+	if opt.Urgent && (o.set == nil || !o.set.Routine) {
+		o.pressing = o.End()
+	}
 }
+
+// Presses reports whether an urgent entry that is no routine lies at or after a position.
+func (o *Outbox) Presses(from Position) bool { return o.pressing > from }
 
 // Trim drops the entries before p.
 func (o *Outbox) Trim(p Position) {
@@ -211,6 +220,9 @@ type Set struct {
 	out      map[Key]*Outbox
 	in       map[Key]*Inbox
 	old      bool // see FollowOldRules
+
+	// Routine says that what is being appended now is a storm's routine, however urgent it is marked. It is not replicated.
+	Routine bool
 }
 
 // To returns an outbox, creating it if need be.
@@ -219,7 +231,7 @@ func (s *Set) To(k Key) *Outbox {
 		if s.out == nil {
 			s.out = map[Key]*Outbox{}
 		}
-		s.out[k] = (&Outbox{Key: k})
+		s.out[k] = &Outbox{Key: k, set: s}
 		if s.old {
 			s.out[k].summedFrom = never
 		}
