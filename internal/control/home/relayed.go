@@ -7,7 +7,7 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// An edge speaks for a standard UE, and is given the secret of one epoch at a time: see session.NewEpochSecret.
+// An edge speaks for a standard UE, and is given the secret of one epoch at a time: see session.EpochSecrets.
 //
 // Each secret is given out once, and in rising order. So no two edges, and no two lives of one, ever seal under the same key.
 // Only an edge that has the secret of the latest epoch in use is given another. So one that a UE has left cannot take it back.
@@ -26,7 +26,7 @@ type secrets struct {
 	rescuer session.NodeID
 	rescued session.Epoch
 	givenTo [givenKept]given
-	silent []unflushed // the sources that it has kept a slice for: see unflushed.go
+	silent  []unflushed // the sources that it has kept a slice for: see unflushed.go
 }
 
 // given says which edge has an epoch's secret.
@@ -79,7 +79,7 @@ func (mb *mobility) secret(l *liveSession, e session.Epoch) *session.RootKey {
 	if e == l.secrets.first {
 		e = 0
 	}
-	return new(session.NewEpochSecret(&mb.key, &l.root, e))
+	return new(mb.epochSecrets.Of(&l.root, e))
 }
 
 // GiveSecret logs an edge's request for a secret, so that no later leader gives the same one out again.

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"net/netip"
 	"testing"
 
 	"baton/internal/model/level"
@@ -197,4 +198,24 @@ func TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn(t *testing.T) {
 	_, cause := f.Mobility.vetHolder(next.Edge, next.Held, next.Number, next.Tag)
 	f.require(cause == session.CauseNone, "the UE's next edge is refused: %v", cause)
 	f.require(f.Mobility.GiveSecret(f.request(held, sourceEdge, source)).Cause == session.CauseMovedOn, "the old copy is not refused")
+}
+
+// A call is silent while its own edge, or a rescuer, waits for a secret.
+func TestOnlyATargetsRequestForASecretIsRoutine(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	isRoutine := func(h heldSecret, edge session.NodeID, rescue bool) bool {
+		g := f.request(h, edge, target)
+		if g.Rescue = rescue; edge != sourceEdge {
+			g.At.Radio = session.EndpointOf(netip.MustParseAddrPort("192.0.2.8:1"))
+		} else {
+			g.At.Radio = l.whereabouts.Radio
+		}
+		return f.Mobility.PreparesHandover(g)
+	}
+	f.require(isRoutine(first, targetEdge, false), "a preparation is not")
+	f.require(!isRoutine(first, sourceEdge, false) && !isRoutine(first, targetEdge, true), "a flight or a rescue is")
+	next := f.nextSecret(first, targetEdge, target)
+	f.require(isRoutine(first, targetEdge, false), "a preparation's repeat is not")
+	f.require(!isRoutine(next, targetEdge, false), "a flight just after the handover is")
 }

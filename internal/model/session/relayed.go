@@ -4,17 +4,29 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 )
 
 // A standard UE's session is relayed: an edge speaks for the UE, and knows its K_AMF and so its RootKey. If the keys of all
 // epochs came from that root, an edge could take back a UE that had left it. So each epoch of a relayed session has a
 // root of its own, its epoch secret, which only the home can make. Its radio key, its renunciation and its requests come from that.
 
-// NewEpochSecret derives an epoch's secret from the homes' private key and the session's root.
-func NewEpochSecret(homeKey *[32]byte, root *RootKey, e Epoch) RootKey {
-	mac := hmac.New(sha256.New, homeKey[:])
-	mac.Write(binary.BigEndian.AppendUint32(root[:len(root):len(root)], uint32(e)))
-	return RootKey(mac.Sum(nil))
+// EpochSecrets derives epochs' secrets from the homes' private key. Only one goroutine may use it.
+type EpochSecrets struct {
+	mac  hash.Hash
+	room [sha256.Size + 4]byte
+}
+
+// NewEpochSecrets prepares the key, which costs several times what a secret does.
+func NewEpochSecrets(homeKey *[32]byte) *EpochSecrets {
+	return &EpochSecrets{mac: hmac.New(sha256.New, homeKey[:])}
+}
+
+// Of returns the secret of an epoch of the session that has some root.
+func (s *EpochSecrets) Of(root *RootKey, e Epoch) RootKey {
+	s.mac.Reset()
+	s.mac.Write(binary.BigEndian.AppendUint32(append(s.room[:0], root[:]...), uint32(e)))
+	return RootKey(s.mac.Sum(s.room[:0]))
 }
 
 // SecretTag shows the home that an edge which asks for the next epoch's secret has this one.

@@ -128,3 +128,14 @@ func TestWhatAReceiverHasAcknowledgedAndLostIsSentAgain(t *testing.T) {
 		t.Errorf("it sends %+v", b)
 	}
 }
+
+func TestOnlyAnUrgentEntryThatIsNoRoutinePresses(t *testing.T) {
+	var s Set
+	for i, c := range []struct{ urgent, routine, presses bool }{{false, false, false}, {true, true, false}, {true, false, true}, {true, true, false}} {
+		s.Routine = c.routine
+		o := s.To(Key{})
+		if o.Append(nil, Options{Urgent: c.urgent}); o.Presses(Position(i)) != c.presses {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
