@@ -243,7 +243,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	}}
 	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
 		a.Edge, a.Serial, a.Root = c.caller.Edge, c.caller.Serial, c.kamf.Fresh(0)
-		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: l.state.epochSecrets.Of(&a.Root, 0)})
+		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: l.state.epochSecrets.Of(&l.state.key, &a.Root, 0)})
 	}
 	a.Last = last.Open(&a.Root)
 	cause := l.request(&a.SessionRequest, a)

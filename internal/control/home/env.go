@@ -14,9 +14,9 @@ import (
 // Invariant: nothing in it that bears on replicated state differs between replicas that have applied the same entries.
 type env struct {
 	self         session.ShardID
-	founding     *federation.Topology  // only what is the same in every revision may be consulted
-	key          [32]byte              // the homes' private key
-	epochSecrets *session.EpochSecrets // under key
+	founding     *federation.Topology // only what is the same in every revision may be consulted
+	key          [32]byte             // the homes' private key
+	epochSecrets session.EpochSecrets
 
 	layout federation.HomeLayout // as the log has it
 	prefix session.ShardID       // of the sessions that this home begins

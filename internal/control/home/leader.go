@@ -84,7 +84,7 @@ func (l *Leader) Resume(m *Resume, at Place) session.Cause {
 	switch {
 	case s == nil || s.isOver():
 		return session.CauseSessionGone
-	case !session.Same(m.Tag, l.state.Mobility.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
+	case !session.Same(m.Tag, new(l.state.Mobility.secret(s, m.Held.Epoch)).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
 		return session.CauseAuthentication
 	}
 	k := &SessionRequest{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}

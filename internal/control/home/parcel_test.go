@@ -83,7 +83,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"ledger", paths{stays, drained, saved, kept, skips}},
 		{"mailboxes", paths{moves, empty, saved, reset, skips}},
 		{"key layout level", paths{stays, ends, saved, kept, asLogged}},
-		{"self founding prefix closed old booksOpen upgraded minute unixMs agreedUnixMs loggedUnixMs history", local},
+		{"self founding prefix closed old booksOpen upgraded minute unixMs agreedUnixMs loggedUnixMs history epochSecrets", local},
 	},
 	reflect.TypeFor[*subscribers](): {
 		{"pages rows deleted byIMSI terminating", paths{moves, empty, saved, kept, asLogged}},

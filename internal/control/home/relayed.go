@@ -72,14 +72,14 @@ func (k *secrets) code(c *wire.Codec) {
 func (l *liveSession) isOver() bool { return l.terminated || l.secrets != nil && l.secrets.superseded }
 
 // secret returns the root of an epoch's radio key, renunciation and requests.
-func (mb *mobility) secret(l *liveSession, e session.Epoch) *session.RootKey {
+func (mb *mobility) secret(l *liveSession, e session.Epoch) session.RootKey {
 	if l.secrets == nil {
-		return &l.root
+		return l.root
 	}
 	if e == l.secrets.first {
 		e = 0
 	}
-	return new(mb.epochSecrets.Of(&l.root, e))
+	return mb.epochSecrets.Of(&mb.key, &l.root, e)
 }
 
 // GiveSecret logs an edge's request for a secret, so that no later leader gives the same one out again.
@@ -119,7 +119,7 @@ func (mb *mobility) vetHolder(edge session.NodeID, held session.Ref, number uint
 	switch {
 	case l == nil || l.isOver():
 		return nil, session.CauseSessionGone
-	case l.secrets == nil || !session.Same(tag, mb.secret(l, held.Epoch).SecretTag(edge, number)):
+	case l.secrets == nil || !session.Same(tag, new(mb.secret(l, held.Epoch)).SecretTag(edge, number)):
 		return nil, session.CauseAuthentication
 	case held.Epoch < l.proved, held.Epoch < l.secrets.rescued && edge != l.secrets.rescuer:
 		return nil, session.CauseMovedOn
@@ -156,7 +156,7 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 		mb.holdRescued(l)
 	}
 	sub := mb.subscribers.at(l.row)
-	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *mb.secret(l, k.latest), Version: sub.version}
+	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: mb.secret(l, k.latest), Version: sub.version}
 	if sub.prepaid {
 		answer.Balance = sub.creditVersion
 	}

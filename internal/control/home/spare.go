@@ -20,7 +20,7 @@ func (mb *mobility) stage(l *liveSession, g session.Grant, source session.ShardI
 		mb.feeds.feed(g.Target, &stage, true)
 		return ticket
 	}
-	lock := session.Lock(ticket, mb.secret(l, g.Epoch).Renunciation(g.Epoch, g.Target))
+	lock := session.Lock(ticket, new(mb.secret(l, g.Epoch)).Renunciation(g.Epoch, g.Target))
 	mb.feeds.feed(g.Target, &peer.LockedStage{Stage: stage, Lock: lock, Request: request}, true)
 	return ticket
 }
@@ -92,7 +92,7 @@ func (mb *mobility) spareFor(l *liveSession, k *SessionRequest) {
 		return
 	}
 	l.waiter, l.attempt, l.whereabouts = nil, k.Attempt, k.Whereabouts
-	mb.openSpare(l, k.Shard, mb.secret(l, k.Held).ResumeTag(k.Held, k.Attempt, k.Shard.Core()))
+	mb.openSpare(l, k.Shard, new(mb.secret(l, k.Held)).ResumeTag(k.Held, k.Attempt, k.Shard.Core()))
 	if !mb.old && l.spare.Target == k.Shard {
 		l.sought = l.spare.Epoch
 	}

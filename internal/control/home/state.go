@@ -55,7 +55,7 @@ type State struct {
 // New returns the state of a home shard with no subscribers. key is the homes' private key.
 func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *stream.Set) *State {
 	s := &State{env: env{
-		self: self, founding: t, key: key, epochSecrets: session.NewEpochSecrets(&key), closed: t.StartsClosed(self), booksOpen: true, upgraded: true,
+		self: self, founding: t, key: key, closed: t.StartsClosed(self), booksOpen: true, upgraded: true,
 		ledger: &billing.Ledger{}, mailboxes: noMailboxes{},
 	}}
 	s.makeParts(streams)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/base/quota"
+	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -48,8 +49,12 @@ func (s *State) chore() {
 	if !r.Active() {
 		s.beginRound()
 	}
+	visited := 0
 	quota.Step(&r.Round, &s.drafts.list, func(d *draft) bool {
-		if slices.ContainsFunc(d.Counts, func(n session.Count) bool {
+		if visited++; visited%table.BatchSize == 1 {
+			s.fetchDrafts(s.drafts.list)
+		}
+		if len(r.homes) > 0 && slices.ContainsFunc(d.Counts, func(n session.Count) bool {
 			return slices.Contains(r.homes, s.homeOfCount(&d.Reading, n)) && s.isAwaited(d, n)
 		}) {
 			s.sendHome(d)

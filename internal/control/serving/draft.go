@@ -140,12 +140,8 @@ func (s *State) ageDrafts() {
 }
 
 func (s *State) age(d *draft) {
-	old := uint8(oldOtherwise)
-	if s.serves(d) {
-		old = oldWhileServed
-	}
 	d.age++
-	if d.age >= old && len(d.Counts) > 0 {
+	if len(d.Counts) > 0 && d.age >= oldOtherwise && (d.age >= oldWhileServed || !s.serves(d)) {
 		s.sendHome(d)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"baton/internal/base/memory"
+	"baton/internal/base/quota"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -24,6 +25,16 @@ func (s *State) fetch() {
 	for _, e := range table.FetchBehind(&s.batch, &s.sessions, unsafe.Sizeof(entry{})) {
 		memory.PrefetchAll(e.Held)
 	}
+}
+
+// fetchDrafts brings in the first drafts of a list, and their sessions.
+func (s *State) fetchDrafts(list []*draft) {
+	list = list[:min(len(list), table.BatchSize, quota.Rows)]
+	memory.PrefetchEach(list, unsafe.Sizeof(draft{}))
+	for _, d := range list {
+		s.batch.Want(d.ID)
+	}
+	s.fetch()
 }
 
 // fetched lists items, each once the session that it names is in the cache.

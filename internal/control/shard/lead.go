@@ -278,7 +278,7 @@ func (l *lead) flush() mono.Time {
 				break
 			}
 			l.relax(o, &b)
-			s.post.ToLeader(o.Key.Peer, &b)
+			s.post.ToLeader(o.Key.Peer, new(b))
 		}
 	}
 	return min(l.serving.Flush(s.now), l.dueAt, readsDue, textsDue, giveDue)

@@ -11,19 +11,20 @@ import (
 // epochs came from that root, an edge could take back a UE that had left it. So each epoch of a relayed session has a
 // root of its own, its epoch secret, which only the home can make. Its radio key, its renunciation and its requests come from that.
 
-// EpochSecrets derives epochs' secrets from the homes' private key. Only one goroutine may use it.
+// EpochSecrets derives epochs' secrets. It keeps the last key prepared, which costs several times what a secret does.
+// The zero value is ready, and only one goroutine may use it.
 type EpochSecrets struct {
+	key  [32]byte
 	mac  hash.Hash
 	room [sha256.Size + 4]byte
 }
 
-// NewEpochSecrets prepares the key, which costs several times what a secret does.
-func NewEpochSecrets(homeKey *[32]byte) *EpochSecrets {
-	return &EpochSecrets{mac: hmac.New(sha256.New, homeKey[:])}
-}
-
-// Of returns the secret of an epoch of the session that has some root.
-func (s *EpochSecrets) Of(root *RootKey, e Epoch) RootKey {
+// Of derives an epoch's secret from the homes' private key and the session's root.
+func (s *EpochSecrets) Of(homeKey *[32]byte, root *RootKey, e Epoch) RootKey {
+	if s.mac == nil || s.key != *homeKey {
+		s.key = *homeKey
+		s.mac = hmac.New(sha256.New, s.key[:])
+	}
 	s.mac.Reset()
 	s.mac.Write(binary.BigEndian.AppendUint32(append(s.room[:0], root[:]...), uint32(e)))
 	return RootKey(s.mac.Sum(s.room[:0]))
