@@ -168,6 +168,9 @@ func New(cfg Config) (*Crowd, error) {
 		c.texts = newTexting(plan, cfg.Index, phones)
 	}
 	c.beat.pace = paceFor(len(c.streams), len(c.handsets), cfg.Turn)
+	if c.standard != nil {
+		c.standard.SetTurn(c.beat.pace + wakeSlack)
+	}
 	c.beat.offset = c.beat.pace * time.Duration(c.index) / time.Duration(len(plan.Crowds))
 	g.beat = c.beat
 	first, later := writeScript(plan, phones)
@@ -283,6 +286,9 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 		c.phoneClock.unread = 0
 	}
 	now := c.clock()
+	if c.standard != nil {
+		c.standard.Advance(now)
+	}
 	c.fade(now)
 	c.readLetters(now)
 	next = min(next, c.speakAtPhones(now))

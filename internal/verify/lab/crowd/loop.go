@@ -126,6 +126,9 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 			}
 		}
 		next = min(next, c.nextReport(reported))
+		if c.standard != nil && c.signalUntil(notBefore) {
+			next = notBefore
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -10,7 +10,9 @@ import (
 // A slower pace costs less, but adds to every delay that the crowd measures. So only a busy crowd has one.
 const (
 	quickPace, busyPace = time.Millisecond, 2 * time.Millisecond
-	busyStreams         = 2000
+	// wakeSlack is how late a turn may begin on an idle machine.
+	wakeSlack   = 500 * time.Microsecond
+	busyStreams = 2000
 	// This many phones' data and records are about as much work as one stream of voice.
 	phonesPerStream = 25
 )

@@ -182,6 +182,22 @@ func (c *Crowd) Fault(err error) {
 	}
 }
 
+// signalEvery is the least time between two looks at the air.
+const signalEvery = 250 * time.Microsecond
+
+// signalUntil passes the UEs' signalling on as it reaches their gNBs, until the next turn. Their packets wait for that.
+// It reports whether there was any.
+func (c *Crowd) signalUntil(turn mono.Time) (signalled bool) {
+	for ; ; signalled = true {
+		at := max(c.standard.NextToEdge(), c.clock().Add(signalEvery))
+		if at > turn.Add(-signalEvery) {
+			return signalled
+		}
+		c.listen(c.socket.Read(at, at))
+		c.standard.Advance(c.clock())
+	}
+}
+
 // windowClosed has a UE probed.
 func (s *standard) windowClosed(p int32) {
 	if s.proofs[p] != probed {

@@ -18,11 +18,13 @@ type Air struct {
 	rand     *rand.Rand
 	crossing []crossing // in order, from crossing[first]
 	first    int
+	signals  []mono.Time // when those of them are due that are signalling
 }
 
 type crossing struct {
 	due    mono.Time
 	arrive func()
+	signal bool
 }
 
 // NewAir returns both directions of the radio of the gNB that a crowd, named by its gateway, has at an edge.
@@ -50,7 +52,11 @@ func (a *Air) Send(sent mono.Time, packetBytes int, arrive func()) {
 			return
 		}
 	}
-	a.crossing = append(a.crossing, crossing{a.travel(sent, a.rand), arrive})
+	due := a.travel(sent, a.rand)
+	a.crossing = append(a.crossing, crossing{due, arrive, packetBytes == 0})
+	if packetBytes == 0 {
+		a.signals = append(a.signals, due)
+	}
 }
 
 // Next returns when the first arrival is due.
@@ -61,11 +67,24 @@ func (a *Air) Next() mono.Time {
 	return a.crossing[a.first].due
 }
 
-// Run lets all arrive that is due.
-func (a *Air) Run(now mono.Time) {
-	for a.Next() <= now {
+// NextSignal returns when the first signalling is due.
+func (a *Air) NextSignal() mono.Time {
+	if len(a.signals) == 0 || a.stalled || a.IsCut() {
+		return mono.Never
+	}
+	return a.signals[0]
+}
+
+// Run lets all arrive that is due by then. It first tells setClock when each was due.
+func (a *Air) Run(until mono.Time, setClock func(mono.Time)) {
+	for a.Next() <= until {
+		c := a.crossing[a.first]
 		a.first++
-		a.crossing[a.first-1].arrive()
+		if c.signal {
+			a.signals = a.signals[1:]
+		}
+		setClock(c.due)
+		c.arrive()
 	}
 	if a.first > len(a.crossing)/2 {
 		left := copy(a.crossing, a.crossing[a.first:])

@@ -69,10 +69,11 @@ type RAN struct {
 	observer Observer
 	network  nr.Network
 	agenda   nr.Agenda
-	now      mono.Time
-	sentAt   mono.Time // when what is being handled reached the process, which may be before now
+	clock
 	rules    *links.Rules
-	inbox    chan func()
+	inbox    chan message
+	head     message   // the first of those, once it has been taken out
+	taken    int       // messages in this turn
 	released []release // oldest first
 
 	cells  []*cell
@@ -112,7 +113,7 @@ type packetStamp struct {
 func New(ctx context.Context, cfg Config, observer Observer) *RAN {
 	t := cfg.Topology
 	r := &RAN{
-		Config: cfg, observer: observer, inbox: make(chan func(), waitingMessages),
+		Config: cfg, observer: observer, inbox: make(chan message, waitingMessages),
 		byEdge: map[netip.AddrPort]*cell{}, byIMSI: map[session.IMSI]*ue{},
 	}
 	r.network = nr.Network{
@@ -144,7 +145,7 @@ func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
 	c.gnb, r.cells, r.byEdge[c.edge] = g, append(r.cells, c), c
 	go g.Connect(ctx, rig.Bound(listed.Tunnel()).Addr(), sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, func(f func()) {
 		select {
-		case r.inbox <- f:
+		case r.inbox <- message{mono.Now(), f}:
 			r.N3.Wake()
 		case <-ctx.Done():
 		}
@@ -156,7 +157,8 @@ func (r *RAN) cellOf(core session.CoreID) *cell {
 }
 
 func (r *RAN) at(now mono.Time, p phone.Index) *ue {
-	r.now, r.sentAt = now, now
+	r.present = now
+	r.setClock(now)
 	return r.ues[p]
 }
 
@@ -260,8 +262,13 @@ func (r *RAN) SendText(now mono.Time, p phone.Index, to text.Address, body, labe
 
 // Hear takes a datagram from the N3 socket.
 func (r *RAN) Hear(now mono.Time, d udp.Datagram) {
-	r.now, r.sentAt = now, now.Add(-d.Waited)
-	for ; len(r.released) > 0 && r.released[0].at < r.N3.ReadAt().Add(-d.Waited); r.released = r.released[1:] {
+	came := r.N3.ReadAt().Add(-d.Waited)
+	r.present = now
+	if r.nextSignal() <= came {
+		r.runUntil(came, true)
+	}
+	r.setClock(came)
+	for ; len(r.released) > 0 && r.released[0].at < came; r.released = r.released[1:] {
 		r.released[0].close()
 	}
 	switch c := r.byEdge[d.From]; {
@@ -275,25 +282,15 @@ func (r *RAN) Hear(now mono.Time, d udp.Datagram) {
 
 // Flush does what is due, and returns when more will be. The caller then flushes the N3 socket.
 func (r *RAN) Flush(now mono.Time) (next mono.Time) {
-	r.now, r.sentAt = now, now
 	r.followRules()
-	// N2 waits for N3, which has the notes and the packets that were sent before it.
-	for n := 0; n < messagesPerTurn && len(r.inbox) > 0 && !r.N3.Backlog(); n++ {
-		(<-r.inbox)()
-	}
-	r.agenda.Run(now)
-	for _, c := range r.cells {
-		c.downlink.Run(now)
-		c.uplink.Run(now)
-	}
-	next = min(r.sweep(), r.agenda.Next())
+	r.Advance(now)
+	r.setClock(now)
+	r.taken = 0
+	next = min(r.sweep(), r.nextSignal())
 	for _, c := range r.cells {
 		next = min(next, c.downlink.Next(), c.uplink.Next())
 	}
-	if len(r.inbox) > 0 {
-		return now
-	}
-	return next
+	return max(next, now)
 }
 
 func (r *RAN) followRules() {
