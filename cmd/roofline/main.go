@@ -1,4 +1,4 @@
-// Command roofline prints the least that calls can cost on this machine, and how far above that some runs of the lab were.
+// Command roofline prints the least that calls and handovers can cost on this machine, and how far above that some runs of the lab were.
 package main
 
 import (
@@ -48,10 +48,11 @@ The first datagram of a run, at both ends	%.0f
 Each further one	%.0f
 Sealing a full datagram	%.0f
 Sealing a voice record	%.0f
+Deriving a key	%.0f
 A cache line that is fetched ahead	%.1f
 
 Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
-`, c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Line)
+`, c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Derive, c.Line)
 	row := func(name string, f roofline.Floor) string {
 		return fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f", name, f.Serving, f.Relay, f.Anchor, f.Turns, f.Total())
 	}
@@ -62,12 +63,40 @@ Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
 		took := r.Cost.NodeCPUSeconds * 1e6 / (float64(r.Frames.Sent) / framesPerS)
 		lines += row(dirs[i], floor) + fmt.Sprintf("\t%.0f\t%.1f\n", took, took/floor.Total())
 	}
-	lines += fmt.Sprintf("\nAn edge's µs for a call-second, with 2,500 calls: %.0f, and %.0f more with a mirror\n", c.EdgeFloor(2500, time.Millisecond), c.MirrorFloor(2500, time.Millisecond))
+	lines += edgeLines(c, dirs, reports)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, lines); err != nil {
 		return err
 	}
 	return table.Flush()
+}
+
+// edgeLines gives the floors of edges, and holds the runs that had any against those.
+func edgeLines(c roofline.Costs, dirs []string, reports []check.Report) string {
+	const turn = time.Millisecond
+	lines := "\nEdge µs for a call-second\tgNBs batch\tthey do not\ta mirror adds\n"
+	for _, calls := range []int{2500, 25_000} {
+		lines += fmt.Sprintf("%d calls\t%.0f\t%.0f\t%.0f\n", calls, c.EdgeFloor(calls, turn, true), c.EdgeFloor(calls, turn, false), c.MirrorFloor(calls, turn))
+	}
+	lines += fmt.Sprintf("\nEdge µs, with mirrors, for an N2 handover: %.1f; an idle move: %.1f; a page and its release: %.1f\n",
+		c.ProcedureFloor(roofline.Handover), c.ProcedureFloor(roofline.IdleMove), c.ProcedureFloor(roofline.Page))
+	heading := "\nEdge seconds\tpackets\tprocedures\tfloor\tBaton\tratio\tif gNBs do not batch\n"
+	for i, r := range reports {
+		if r.Cost.EdgeProcesses == 0 {
+			continue
+		}
+		load := roofline.EdgeLoad{
+			Calls: int(r.Calls.Count), Packets: r.Frames.Sent + r.Data.Sent, Turn: turn,
+			Handovers: r.NR.Handovers, IdleMoves: r.Handovers.Completed - min(r.NR.Handovers, r.Handovers.Completed), Pages: r.NR.Pages,
+		}
+		unbatched, _ := c.EdgesFloor(load)
+		load.Batched = true
+		packets, procedures := c.EdgesFloor(load)
+		took := r.Cost.EdgeCPUSeconds
+		lines += heading + fmt.Sprintf("%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", dirs[i], packets, procedures, packets+procedures, took, took/(packets+procedures), took/(unbatched+procedures))
+		heading = ""
+	}
+	return lines
 }
 
 func readReport(path string, r *check.Report) error {

@@ -1,4 +1,4 @@
-// Package roofline works out the least processor time that calls can cost their nodes on this machine.
+// Package roofline works out the least processor time that calls can cost their nodes and edges on this machine.
 // It times the system calls, the cryptography and the memory that no design of the packet path avoids, and adds them up.
 package roofline
 
@@ -11,6 +11,7 @@ type Costs struct {
 	Datagram float64 // each further one, with GSO and GRO
 	Seal     float64 // sealing or opening a full datagram of the mesh
 	Record   float64 // sealing or opening a voice record, under one of many keys
+	Derive   float64 // a key, by HMAC-SHA-256
 	Line     float64 // a cache line from main memory that is fetched ahead
 }
 
@@ -51,23 +52,4 @@ func (c Costs) Floor(l Load) Floor {
 		f.Relay = relayedPerS * c.Datagram / framesEach / microsecond
 	}
 	return f
-}
-
-// EdgeFloor is an edge's processor time for each second of a call, in microseconds. Its gNBs send each packet by itself, and are
-// sent runs. It pays for one end of each datagram.
-func (c Costs) EdgeFloor(calls int, turn time.Duration) float64 {
-	const framesPerS, runsPerEdgeTurn = 50, 4
-	n3 := framesPerS * (2*c.Line + c.Run/2 + c.Datagram/2)
-	radio := copiesPerS * (c.Line + c.Record + c.Datagram/2/recordsEach)
-	turns := (c.Turn + runsPerEdgeTurn*c.Run) / turn.Seconds() / float64(calls)
-	return (n3 + radio + turns) / 1e3
-}
-
-// MirrorFloor is what a mirror adds to that, at both members. Each turn has three datagrams between them: its changes, their
-// acknowledgement, and word that its packets have left. Each wakes its receiver. A frame of the downlink changes one word.
-func (c Costs) MirrorFloor(calls int, turn time.Duration) float64 {
-	const framesPerS, wordsEach, datagramsPerTurn = 50, 150, 3
-	stream := framesPerS * (2*c.Seal + c.Datagram) / wordsEach
-	turns := datagramsPerTurn * (c.Turn + c.Run) / turn.Seconds() / float64(calls)
-	return (stream + turns) / 1e3
 }

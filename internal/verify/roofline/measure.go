@@ -1,6 +1,7 @@
 package roofline
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -34,7 +35,7 @@ func Measure(each, turn time.Duration) (c Costs, err error) {
 	if err := c.measureKernel(t, turn); err != nil {
 		return c, err
 	}
-	c.Seal, c.Record, c.Line = measureSeal(t), measureRecord(t), measureLine(t)
+	c.Seal, c.Record, c.Derive, c.Line = measureSeal(t), measureRecord(t), measureDerive(t), measureLine(t)
 	return c, nil
 }
 
@@ -107,6 +108,17 @@ func measureRecord(t timer) float64 {
 	return t.time(1024, func(i int) {
 		radio.PrefetchCipher(ciphers[(i+ahead)%keys])
 		ciphers[i%keys].Seal(room, nonce, plain, header)
+	})
+}
+
+// measureDerive times the four blocks of an HMAC under a new key. A hash of one block's worth of input and its padding has two.
+func measureDerive(t timer) float64 {
+	var block [sha256.BlockSize]byte
+	return t.time(256, func(int) {
+		for range 2 {
+			sum := sha256.Sum256(block[:])
+			copy(block[:], sum[:])
+		}
 	})
 }
 

@@ -24,9 +24,23 @@ func TestAMirrorsFloorIsItsStreamAndThreeDatagramsATurn(t *testing.T) {
 	}
 }
 
+func TestAnEdgesFloorAddsUpItsPacketsAndProcedures(t *testing.T) {
+	costs := Costs{Turn: 4000, Run: 4000, Datagram: 220, Seal: 390, Record: 90, Derive: 250, Line: 10}
+	load := EdgeLoad{Calls: 1000, Packets: 1e6, Handovers: 1e5, IdleMoves: 2e5, Pages: 3e5, Turn: time.Millisecond, Batched: true}
+	// A call-second is 12 µs on N3, 22 on the radio, 20 of turns and 24.33 for the mirror. A step is 560 ns.
+	packets, procedures := costs.EdgesFloor(load)
+	load.Batched = false
+	unbatched, _ := costs.EdgesFloor(load)
+	for part, s := range map[string][2]float64{"packets": {packets, 0.7833}, "unbatched": {unbatched, 0.7833 + 0.945}, "procedures": {procedures, 0.745 + 2*0.509 + 3*0.484}} {
+		if math.Abs(s[0]-s[1]) > 0.001 {
+			t.Errorf("%s cost %v s, want %v", part, s[0], s[1])
+		}
+	}
+}
+
 func TestEveryCostIsMeasured(t *testing.T) {
 	c, err := Measure(20*time.Millisecond, time.Millisecond)
-	if err != nil || min(c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Line) <= 0 {
+	if err != nil || min(c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Derive, c.Line) <= 0 {
 		t.Errorf("%+v, %v", c, err)
 	}
 }
