@@ -47,4 +47,7 @@ func (b *bearer) sendPacket(packet []byte, qfi uint8) {
 	b.launch(true, header[:], packet)
 }
 
-func (b *bearer) transmit(packet []byte) { b.launch(false, nil, packet) }
+func (b *bearer) transmit(packet []byte) {
+	b.prefetchReceiver()
+	b.launch(false, nil, packet)
+}

@@ -61,7 +61,6 @@ func (*standard) Submit(mono.Time, phone.Index, session.UsageKind, uint32) (sess
 	return 0, false
 }
 func (*standard) Receive(mono.Time, []byte)                     {}
-func (*standard) PrefetchSender(phone.Index, int)               {}
 func (*standard) Expect([]udp.Datagram, func(phone.Index, int)) {}
 
 // Taken implements ran.Observer. A standard UE's downlink is delivered when a gNB first takes it.

@@ -12,7 +12,9 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unsafe"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/sctp"
@@ -249,6 +251,15 @@ func (r *RAN) SendPacket(now mono.Time, p phone.Index, ip []byte) {
 	if s.Address.IsValid() {
 		u.activeAt = now
 		u.SendOn(s, ip)
+	}
+}
+
+// PrefetchSender asks for one of the phone.SenderLinks that SendPacket follows.
+func (r *RAN) PrefetchSender(p phone.Index, link int) {
+	if u := r.ues[p]; link == 0 {
+		memory.PrefetchPart(u, 0, unsafe.Offsetof(u.attached))
+	} else {
+		u.Prefetch(link - 1)
 	}
 }
 

@@ -82,11 +82,14 @@ func (c *compiler) fillCrowds() error {
 	var frames int
 	for i := range c.Footprints {
 		f := &c.Footprints[i]
-		f.crowds = min(max(ceilDiv(f.frames(), c.Sizing.CrowdFrames), ceilDiv(f.Count, c.Sizing.CrowdPhones)), ceilDiv(f.Count, 2))
-		last, g := len(c.Crowds)-1, &c.Groups[f.Group]
+		last, g, mostFrames := len(c.Crowds)-1, &c.Groups[f.Group], c.Sizing.CrowdFrames
+		if g.Unbatched { // a system call for each packet doubles a frame's cost
+			mostFrames = ceilDiv(mostFrames, 2)
+		}
+		f.crowds = min(max(ceilDiv(f.frames(), mostFrames), ceilDiv(f.Count, c.Sizing.CrowdPhones)), ceilDiv(f.Count, 2))
 		alike := last >= 0 && c.Crowds[last].Access == g.Access && c.Crowds[last].Unbatched == g.Unbatched
 		inPod := c.Pods > 0 && g.Access == NR
-		if alike && !inPod && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
+		if alike && !inPod && frames+f.frames() <= mostFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
 			f.firstCrowd, frames = last, frames+f.frames()
 		} else {
 			f.firstCrowd, frames = last+1, f.frames()/f.crowds
