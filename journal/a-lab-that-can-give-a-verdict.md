@@ -88,6 +88,6 @@ Every run is listed here, and nothing is subtracted.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
 The trial now counts only what is stolen beyond the median, and the script does not go on with too few hosts. That changes which machines play, and no verdict's rule.
 
-**Pilot 2.** The pods fit, at 48 to 58% of their processors. Each sent 47,000 to 54,000 packets a second, where 31,000 had been reckoned. The trial measures only 31,000 to 51,000, so a pod counts as full, and its stalls void nothing.
+**Pilot 2.** The pods fit, at 48 to 58% of their processors. Each sent 47,000 to 54,000 packets a second, where 31,000 had been reckoned; that is the sum of its interfaces, so a tunnel may count twice. The trial measures only 31,000 to 51,000, so a pod counts as full, and its stalls void nothing.
 The monitors saw one stall of over 100 ms. The recorders saw shorter ones: 48 at a plane's node that had 10% of its time stolen, and 49 at the edges of the pod that had 9% stolen, against 3 and 14 in the other pods.
 The lab's own sending was 16 ms late at its p99.9, against 4 on one quiet machine. So part of the tail is the hosts', and the rule forgives none of it.
