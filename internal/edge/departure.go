@@ -119,7 +119,7 @@ func (e *Edge) awaitMove(u *ue) {
 	case d.frozen:
 		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	case d.paused:
-		e.after(&u.timer, commandPause, func() {
+		e.promptly(&u.timer, commandPause, func() {
 			d.paused = false
 			e.awaitMove(u)
 			e.steer(u)

@@ -86,7 +86,7 @@ func (e *Edge) shutOut(u *ue) {
 	}
 	e.failDeparture(u, n2.OtherProcedure)
 	if d := u.departure; d != nil && !d.frozen {
-		e.after(&u.barWatch, recallAfter, func() { e.recallBarred(u, d) })
+		e.promptly(&u.barWatch, recallAfter, func() { e.recallBarred(u, d) })
 	}
 	if !u.inHandover() && u.maySeal() { // or else it is told when it has arrived or come back
 		e.noteBar(u)
