@@ -114,6 +114,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet
 	}
 	c, t, flow := u.conn, &u.conn.tunnels[n], n2.DataFlow
 	if e.isVoiceFor(u, n, packet) {
+		e.listened(u)
 		if far := session.Packet(packet).Source(); !e.voiceHeard(u, n, far) {
 			e.stopDownlink(u, far) // its voice flow is about to go, and that message may overtake this packet
 		} else if t.flows.Has(n2.VoiceFlow) {

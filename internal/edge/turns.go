@@ -11,11 +11,14 @@ import (
 // other, their silences become one of twice the length. If one goes to the ground first, the call's delay leaps by a feeder's.
 // So the edge times their HandoverCommands, as a core does the releases of phones.
 //
-// Any call's command also waits for its next uplink frame. The first frame that the handover holds up is then as late as it
-// can be, which takes up to one frame's time off the other end's silence.
+// Any call's command also waits for a frame. A handover lengthens the time between two frames by as much as the last was old when the UE
+// left. So the command goes just behind whichever direction's frame follows the other's closely. On the way to the ground the uplink
+// gains more than it loses, and only the downlink counts.
 const (
 	// frameWait is how long after a frame the next is waited for.
 	frameWait = 30 * time.Millisecond
+	// closeBehind is a little over half the time between two frames.
+	closeBehind = 11 * time.Millisecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
@@ -54,7 +57,7 @@ func (e *Edge) commandInTurn(u *ue, ready *readyNote) {
 	case peer.departure.to == d.to:
 		e.commandAt(peer, e.now)
 		e.commandAt(u, e.now)
-	case e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground):
+	case e.goesToGround(d):
 		e.commandAt(peer, e.now)
 		e.commandAt(u, e.now.Add(turnLength))
 	default:
@@ -74,6 +77,7 @@ func (e *Edge) waitForPeer(u, peer *ue) mono.Time {
 
 func (e *Edge) commandAt(u *ue, at mono.Time) {
 	if at > e.now {
+		u.voice.awaitedBy = nil
 		e.proxy.Sound(e.now, u.phone)
 		e.after(&u.timer, min(at.Sub(e.now), soundEvery), func() { e.commandAt(u, at) })
 		return
@@ -81,27 +85,52 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 	if peer := e.peerOf(u); peer != nil {
 		peer.turn.notBefore = e.now.Add(turnLength)
 	}
-	d, wait := u.departure, u.voice.spoke.Add(frameWait).Sub(e.now)
-	if u.voice.spoke == 0 || wait <= 0 {
+	d, last := u.departure, max(u.voice.spoke, u.voice.listened)
+	if last == 0 || e.now.Sub(last) >= frameWait {
 		e.command(u, d.ready)
 		return
 	}
 	u.voice.awaitedBy = d
-	e.after(&u.timer, wait, func() { e.command(u, d.ready) })
+	e.after(&u.timer, frameWait, func() { e.commandNow(u) })
 }
 
-// spoke follows an uplink frame of voice. A command that waits for it goes at once, even if the loop has no time for timers.
+// spoke follows an uplink frame of voice.
 func (e *Edge) spoke(u *ue) {
-	d := u.voice.awaitedBy
 	u.voice.spoke = e.now
-	if d == nil {
-		return
+	if d := u.voice.awaitedBy; d != nil && !e.goesToGround(d) {
+		e.cue(u, u.voice.listened)
 	}
+}
+
+// listened follows a downlink frame, within the proxy.
+func (e *Edge) listened(u *ue) {
+	u.voice.listened = e.now
+	switch d := u.voice.awaitedBy; {
+	case d == nil:
+	case e.goesToGround(d):
+		e.cue(u, 0)
+	default:
+		e.cue(u, u.voice.spoke)
+	}
+}
+
+func (e *Edge) goesToGround(d *departure) bool {
+	return e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground)
+}
+
+// cue has a waiting command go in this turn, unless the other direction's next frame is the better one to follow. That had its last at some time.
+func (e *Edge) cue(u *ue, other mono.Time) {
+	switch age := e.now.Sub(other); {
+	case u.voice.awaitedBy != u.departure:
+		u.voice.awaitedBy = nil
+	case other == 0 || age <= closeBehind || age >= frameWait:
+		e.promptly(&u.timer, 0, func() { e.commandNow(u) })
+	}
+}
+
+func (e *Edge) commandNow(u *ue) {
 	u.voice.awaitedBy = nil
-	e.hearCore() // the handover may have failed
-	if d == u.departure && !u.gone {
-		e.command(u, d.ready)
-	}
+	e.command(u, u.departure.ready)
 }
 
 // setInCall notes whether a UE is in a call.

@@ -124,3 +124,26 @@ func TestAWaitingCallIsNotSentToACoreThatHasFailed(t *testing.T) {
 		})
 	}
 }
+
+// The two directions' frames are at every distance from each other, and the gNB asks at every point between them.
+func TestACommandGoesAtTheBestMomentBetweenTwoFrames(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	var worst time.Duration
+	for apart := time.Duration(0); apart < 20*ms; apart += ms {
+		p, over := r.served(r.a1), false
+		var frame func()
+		frame = func() {
+			if !over {
+				r.sendUp(p, true)
+				r.After(apart, func() { r.sendDown(p, p.Address, true) })
+				r.After(20*ms, frame)
+			}
+		}
+		frame()
+		r.wait(200*ms + 7*apart)
+		r.handOver(p, r.b1)
+		worst, over = max(worst, r.longestGap(p.up), r.longestGap(p.down)), true
+	}
+	r.require(worst <= 40*ms, "a call is silent for %v", worst)
+}

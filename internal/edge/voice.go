@@ -27,6 +27,7 @@ const voiceQuiet = 10 * time.Second
 type voiceWatch struct {
 	heard     mono.Time
 	spoke     mono.Time  // when it last sent voice
+	listened  mono.Time  // and was last sent some
 	awaitedBy *departure // whose command waits for its next frame, or nil
 	inCall    bool
 	on        session.Networks // the sessions that carry the call
