@@ -19,6 +19,8 @@ const (
 	frameWait = 30 * time.Millisecond
 	// closeBehind is a little over half the time between two frames.
 	closeBehind = 11 * time.Millisecond
+	// n3Lead keeps the command from overtaking that frame in the gNB.
+	n3Lead = 500 * time.Microsecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
@@ -98,7 +100,7 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 func (e *Edge) spoke(u *ue) {
 	u.voice.spoke = e.now
 	if d := u.voice.awaitedBy; d != nil && !e.goesToGround(d) {
-		e.cue(u, u.voice.listened)
+		e.cue(u, u.voice.listened, 0)
 	}
 }
 
@@ -108,9 +110,9 @@ func (e *Edge) listened(u *ue) {
 	switch d := u.voice.awaitedBy; {
 	case d == nil:
 	case e.goesToGround(d):
-		e.cue(u, 0)
+		e.cue(u, 0, n3Lead)
 	default:
-		e.cue(u, u.voice.spoke)
+		e.cue(u, u.voice.spoke, n3Lead)
 	}
 }
 
@@ -118,13 +120,14 @@ func (e *Edge) goesToGround(d *departure) bool {
 	return e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground)
 }
 
-// cue has a waiting command go in this turn, unless the other direction's next frame is the better one to follow. That had its last at some time.
-func (e *Edge) cue(u *ue, other mono.Time) {
+// cue has a waiting command go after lead, unless the other direction's next frame is the better one to follow. That had its last at some time.
+func (e *Edge) cue(u *ue, other mono.Time, lead time.Duration) {
 	switch age := e.now.Sub(other); {
 	case u.voice.awaitedBy != u.departure:
 		u.voice.awaitedBy = nil
 	case other == 0 || age <= closeBehind || age >= frameWait:
-		e.promptly(&u.timer, 0, func() { e.commandNow(u) })
+		u.voice.awaitedBy = nil
+		e.promptly(&u.timer, lead, func() { e.commandNow(u) })
 	}
 }
 

@@ -197,7 +197,7 @@ func (p *phone) resumeRequest(inCall bool) *radio.Resume {
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
 		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch, Doubt: p.doubt(),
 	}
-	if inCall || p.voiceFlows(p.leftAt) {
+	if (inCall || p.voiceFlows(p.leftAt)) && !p.staged() { // a staged phone's edge speaks for it
 		p.wish(m)
 	}
 	return m

@@ -15,7 +15,7 @@ import (
 // coreWatchEvery is how often a target that has answered looks at its core.
 const coreWatchEvery = 100 * time.Millisecond
 
-// announceEvery is how often it tells that core that the UE is still to come. That is well within the time for which an anchor copies voice.
+// announceEvery is how often it tells that core that the UE is still to come, which for a call it first does at once. That is well within the time for which an anchor copies voice.
 const announceEvery = time.Second
 
 // coreSilent says that the shard which holds the target's grant has fallen silent, or is heard again.

@@ -108,9 +108,11 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 func (p *Proxy) answerIfReady(u *ue) {
 	p.keepOwn(u)
 	if a := u.arrival; a.offered && a.accepted {
-		a.watch.at, a.watch.announcedAt = p.now, p.now
+		a.watch.at = p.now
 		if a.inCall {
 			p.awaitCall(a)
+		} else {
+			a.watch.announcedAt = p.now // it has no voice to send for
 		}
 		p.watchCore(u)
 		p.send(a.source, &prepared{told{a.move, a.data}})
