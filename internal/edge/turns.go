@@ -12,15 +12,15 @@ import (
 // So the edge times their HandoverCommands, as a core does the releases of phones.
 //
 // Any call's command also waits for a frame. A handover lengthens the time between two frames by as much as the last was old when the UE
-// left. So the command goes just behind whichever direction's frame follows the other's closely. On the way to the ground the uplink
-// gains more than it loses, and only the downlink counts.
+// left. So the command goes just behind whichever direction's frame follows the other's closely. On the way to the ground, uplink for
+// the data network gains more than it loses, and only the downlink counts.
 const (
 	// frameWait is how long after a frame the next is waited for.
 	frameWait = 30 * time.Millisecond
 	// closeBehind is a little over half the time between two frames.
 	closeBehind = 11 * time.Millisecond
 	// n3Lead keeps the command from overtaking that frame in the gNB.
-	n3Lead = 500 * time.Microsecond
+	n3Lead = time.Millisecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
@@ -99,7 +99,7 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 // spoke follows an uplink frame of voice.
 func (e *Edge) spoke(u *ue) {
 	u.voice.spoke = e.now
-	if d := u.voice.awaitedBy; d != nil && !e.goesToGround(d) {
+	if d := u.voice.awaitedBy; d != nil && !e.uplinkGains(u, d) {
 		e.cue(u, u.voice.listened, 0)
 	}
 }
@@ -109,11 +109,15 @@ func (e *Edge) listened(u *ue) {
 	u.voice.listened = e.now
 	switch d := u.voice.awaitedBy; {
 	case d == nil:
-	case e.goesToGround(d):
+	case e.uplinkGains(u, d):
 		e.cue(u, 0, n3Lead)
 	default:
 		e.cue(u, u.voice.spoke, n3Lead)
 	}
+}
+
+func (e *Edge) uplinkGains(u *ue, d *departure) bool {
+	return e.goesToGround(d) && e.topology.AnchorOf(u.voice.peer) == 0
 }
 
 func (e *Edge) goesToGround(d *departure) bool {

@@ -145,5 +145,5 @@ func TestACommandGoesAtTheBestMomentBetweenTwoFrames(t *testing.T) {
 		r.handOver(p, r.b1)
 		worst, over = max(worst, r.longestGap(p.up), r.longestGap(p.down)), true
 	}
-	r.require(worst <= 40*ms, "a call is silent for %v", worst)
+	r.require(worst <= 41*ms, "a call is silent for %v", worst)
 }

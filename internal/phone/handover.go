@@ -308,8 +308,13 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 	return true
 }
 
-// OfferedBy returns the shard whose offer a staged phone holds.
-func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phone(i).relayed.offeredBy.Shard() }
+// OfferedBy returns the shard whose offer a staged phone holds, and the replicas that it would use there.
+func (b *Beam) OfferedBy(i Index) (session.ShardID, session.Replicas) {
+	p := b.phone(i)
+	shard := p.relayed.offeredBy.Shard()
+	p.chooseLegs(shard, p.address)
+	return shard, p.replicas
+}
 
 // Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from its latest copy.
 // It reports whether it had the last state.

@@ -83,7 +83,15 @@ func (p *phone) chooseLegs(shard session.ShardID, address session.Address) {
 	case up.Has(usual.Of(1)):
 		r = usual.With(0, usual.Of(1))
 	}
-	p.use(shard, r)
+	p.use(shard, p.nearEdge(shard, r, up))
+}
+
+// nearEdge keeps one of a relayed phone's legs at its edge's site.
+func (p *phone) nearEdge(shard session.ShardID, r session.Replicas, up session.ReplicaSet) session.Replicas {
+	if p.relayed == nil || shard.Core() != p.beacons[0].Core {
+		return r
+	}
+	return p.cfg.Topology.LegsNearEdge(shard, r, up)
 }
 
 // tendLegs follows each packet of a phone that is served, and reports whether it has moved leg 0 off a replica that is down.
@@ -129,7 +137,7 @@ func (p *phone) wantedLegs(a *shardView, up session.ReplicaSet, narrow bool) ses
 	if narrow {
 		return session.NewReplicas(wanted.Of(0), wanted.Of(0))
 	}
-	return wanted
+	return p.nearEdge(p.node.Shard(), wanted, up)
 }
 
 // keepsToOneReplica reports whether a call is to spare a thin radio, or its Beam's processor. Its one replica carries both legs from there on.

@@ -110,16 +110,19 @@ func (p *Path) Claim(from session.ShardID, f *frame.Frame) {
 	}
 	r := p.owned(f.Address, from, f)
 	if r != nil && f.Target != 0 {
-		p.copyVoice(r, f.Target, false)
+		p.copyVoice(r, f.Target, 0, false)
 	}
 }
 
 // copyVoice has a target sent the session's voice for a while. It may have been the owner a moment ago, and must not send that under its old epoch.
-func (p *Path) copyVoice(r *route, to session.ShardID, unasked bool) {
+func (p *Path) copyVoice(r *route, to session.ShardID, legs session.Replicas, unasked bool) {
 	if to != r.copyTo || p.links.Now >= r.copyUntil {
 		p.tellFence(to, r)
 	}
-	r.copyTo, r.copyUntil, r.copyUnasked = to, p.links.Now.Add(copyFor), unasked
+	if !legs.Within(p.links.Topology.Replicas(to)) {
+		legs = 0
+	}
+	r.copyTo, r.copyLegs, r.copyUntil, r.copyUnasked = to, legs, p.links.Now.Add(copyFor), unasked
 }
 
 // Fence answers a shard that serves an epoch below the fence.
@@ -143,7 +146,7 @@ func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
 	}
 	for _, ticket := range p.ticketsOf(r, f.Origin.Epoch, from) {
 		if session.Same(session.Tag(f.Ticket), ticket.Digest()) {
-			p.copyVoice(r, from, true)
+			p.copyVoice(r, from, f.Replicas, true)
 		}
 	}
 }

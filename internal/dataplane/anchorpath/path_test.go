@@ -161,6 +161,20 @@ func TestEachCopyOfAnotherPhonesVoiceTakesBothLegsDown(t *testing.T) {
 	}
 }
 
+func TestAGranteesCopiesGoToTheReplicasThatItNamesForAsLongAsItAsks(t *testing.T) {
+	r := newRig()
+	ticket := r.route.TicketKey.Ticket(3, target)
+	claim := r.frameOf(3, session.Ticket(ticket.Digest()))
+	claim.Replicas, claim.Target = session.NewReplicas(0, 2), target
+	for range 4 {
+		r.Claim(target, claim)
+		r.links.Now = r.links.Now.Add(copyFor * 2 / 3)
+		if to := r.downlinkGoesTo(frame.Voice, 1); !slices.Contains(to, target.Node(2)) {
+			t.Fatalf("leg 1 goes to %v", to)
+		}
+	}
+}
+
 func TestAGranteeGetsCopiesOfVoiceAndMovesNoFence(t *testing.T) {
 	r := newRig()
 	ticket := r.route.TicketKey.Ticket(3, target)

@@ -81,7 +81,7 @@ func (p *Path) sendCopy(r *route, f *frame.Frame) {
 	}
 	if word.at == 0 {
 		p.links.Copying = true
-		p.sendDown(r.copyTo, 0, f)
+		p.sendDown(r.copyTo, r.copyLegs, f)
 		p.links.Copying = false
 	}
 	f.Copied = !r.copyUnasked && word.says != frame.Deferred

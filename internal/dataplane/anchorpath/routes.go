@@ -12,6 +12,7 @@ const pageRoutes = 1024
 type route struct {
 	session.Route
 	replicas    session.Replicas // that the phone uses at its owner
+	copyLegs    session.Replicas // that it will use at copyTo, or zero
 	copyUnasked bool             // by the owner, whose own target copyTo may not be
 	unlogged    bool             // its epoch is ahead of the log's
 	refused     bool             // some shard has refused a call of it: see refusals

@@ -221,7 +221,7 @@ func (p *Path) open(h *session.Held) {
 		p.joinLap(b)
 	}
 	if old == nil && b.IsSpare() && p.leased(b) { // a phone is asking for it
-		p.expectCall(b)
+		p.expectCall(b, 0)
 	}
 	if b.Phase != session.Serving {
 		return

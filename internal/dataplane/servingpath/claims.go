@@ -65,7 +65,7 @@ func (p *Path) takeEdgesClaim(from session.NodeID, f *frame.Frame) {
 	if b == nil || p.links.Topology.CoreOfEdge(from) == 0 || !p.leased(b) {
 		return
 	}
-	p.expectCall(b)
+	p.expectCall(b, f.Replicas)
 	if grant := cmp.Or(b.Spare, b.Held); grant.IsSpare() {
 		p.control.Prepare(grant.Ref(), radio.Prepare{})
 	}

@@ -78,18 +78,20 @@ func (p *Path) prepare(b *bearer, m radio.Heard) {
 func (p *Path) takeWish(b *bearer, m *radio.Resume) {
 	if b != nil && m.Wants(&cmp.Or(b.Spare, b.Held).Context, p.links.Self.Core()) && m.Number > b.wished {
 		b.wished = m.Number
-		p.expectCall(b)
+		p.expectCall(b, 0)
 	}
 }
 
 // expectCall follows a phone's request for its grant. If that is staged here, the anchor is asked to copy
 // voice here already, which brings a call's downlink one radio round trip sooner. The ticket's digest shows the grant.
-func (p *Path) expectCall(b *bearer) {
+// legs is the replicas that are to have it, or zero for the usual ones.
+func (p *Path) expectCall(b *bearer, legs session.Replicas) {
 	grant := cmp.Or(b.Spare, b.Held)
 	if !grant.Locked() || !b.signals.Allows(p.now(), signalEvery, signalBurst) {
 		return
 	}
 	f := p.claimOf(b)
 	f.Origin.Epoch, f.Ticket, f.Target = grant.Epoch, session.Ticket(grant.Digest), p.links.Self.Shard()
+	f.Replicas = legs
 	p.tellAnchors(b, &f)
 }

@@ -183,7 +183,7 @@ func (p observer) AskSecret(m *peer.AskSecret) {
 	}
 	u.outrun = true
 	if m.Core != p.core && p.beam.InCall(p.now, u.id.index()) {
-		p.announceCall(m.Held.ID, p.topology.ServingShard(m.Core, m.Held.ID))
+		p.announceCall(m.Held.ID, p.topology.ServingShard(m.Core, m.Held.ID), 0)
 	}
 }
 

@@ -82,8 +82,9 @@ func (p *Proxy) warmCore(now mono.Time, core session.CoreID) {
 }
 
 // announceCall has a shard send for a call's voice, so that this is there by the time that the secret, or the UE, has come.
-func (p *Proxy) announceCall(id session.ID, shard session.ShardID) {
-	claim := frame.Frame{Kind: frame.Claim, Origin: frame.Origin{ID: uint64(id)}}
+// legs is the replicas that are to have it, or zero for the usual ones.
+func (p *Proxy) announceCall(id session.ID, shard session.ShardID, legs session.Replicas) {
+	claim := frame.Frame{Kind: frame.Claim, Origin: frame.Origin{ID: uint64(id)}, Replicas: legs}
 	coded := claim.AppendHeader(nil)
 	for leg := range session.Leg(2) {
 		p.carry(p.mesh.Pick(p.now, shard, int(leg)), leg, coded)

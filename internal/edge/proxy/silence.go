@@ -43,10 +43,10 @@ func (p *Proxy) watchCore(u *ue) {
 	}
 	a.watch.at = p.wake(u, coreWatchEvery)
 	p.beam.Await(p.now, u.id.index())
-	shard := p.beam.OfferedBy(u.id.index())
+	shard, legs := p.beam.OfferedBy(u.id.index())
 	if p.now.Sub(a.watch.announcedAt) >= announceEvery {
 		a.watch.announcedAt = p.now
-		p.announceCall(a.move.Session, shard)
+		p.announceCall(a.move.Session, shard, legs)
 	}
 	if silent := !p.reaches(shard); silent != a.watch.silent {
 		a.watch.silent = silent

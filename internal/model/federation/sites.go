@@ -113,6 +113,25 @@ func (t *Topology) GatewaySiblings(id session.NodeID) []session.NodeID {
 // CoreSite returns a core's own site, which is that of its first node.
 func (t *Topology) CoreSite(c session.CoreID) SiteID { return t.Site(t.FirstShard(c).Node(0)) }
 
+// LegsNearEdge moves a call's second leg at a ground shard to its core's own site, where that core's edge is. It returns the legs as
+// they are if one is there already, or if no replica there is up. A third of the calls would otherwise cross to another site and back.
+func (t *Topology) LegsNearEdge(shard session.ShardID, legs session.Replicas, up session.ReplicaSet) session.Replicas {
+	if !t.Is(shard.Core(), Ground) {
+		return legs
+	}
+	own := t.CoreSite(shard.Core())
+	isNear := func(replica int) bool { return t.Site(shard.Node(replica)) == own }
+	if isNear(legs.Of(0)) || isNear(legs.Of(1)) {
+		return legs
+	}
+	for replica := range t.Replicas(shard) {
+		if up.Has(replica) && isNear(replica) {
+			return legs.With(1, replica)
+		}
+	}
+	return legs
+}
+
 // SiteNamed returns a site, or zero if no node is at a site with that name.
 func (t *Topology) SiteNamed(name string) SiteID { return t.sites.ids[name] }
 

@@ -64,3 +64,29 @@ func TestBadSitesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLegOfACallIsAtAGroundEdgesSite(t *testing.T) {
+	f := threeGrounds()
+	f.Spread(3)
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const all, allButFirst = 0b111, 0b110
+	ground, plane, legs := session.CoreID(2).Shard(0), session.CoreID(4).Shard(0), session.NewReplicas
+	for _, c := range []struct {
+		shard       session.ShardID
+		up          session.ReplicaSet
+		usual, want session.Replicas
+	}{
+		{ground, all, legs(0, 1), legs(0, 1)},
+		{ground, all, legs(2, 0), legs(2, 0)},
+		{ground, all, legs(1, 2), legs(1, 0)},
+		{ground, allButFirst, legs(1, 2), legs(1, 2)},
+		{plane, all, legs(1, 2), legs(1, 2)},
+	} {
+		if got := topology.LegsNearEdge(c.shard, c.usual, c.up); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

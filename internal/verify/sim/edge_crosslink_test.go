@@ -88,3 +88,25 @@ func TestACallBetweenTwoUEsWithLittleCreditMovesWhileTheCrosslinkIsOut(t *testin
 		s.requireNoSilence(a, b, 100*ms)
 	})
 }
+
+// Bug 2541. The anchor's fence may overtake a frame, which is then lost unless the target's core has a copy. None was asked for
+// if the offer came before the secret, as it may when a move is announced at the last moment.
+func TestACallThatMovesAtShortNoticeLosesNoFrame(t *testing.T) {
+	stage(t, "to and fro", 3, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		call := s.converse(a, nil, voiceFlow)
+		for i := range 26 {
+			from, to := planeA, planeB
+			if i%2 == 1 {
+				from, to = to, from
+			}
+			s.announce(from, to, a.cell, 200*ms, second)
+			s.run(s.between(0, 500*ms))
+			s.move(a, second, to)
+			s.servedBy(a, to, second)
+			s.run(s.between(100*ms, second))
+		}
+		s.hush(call)
+		s.requireDownlinkOnce()
+	})
+}
