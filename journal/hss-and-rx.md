@@ -73,11 +73,7 @@ The spike saw 5 of 150 registrations fail, and a key with 0x5b. Both are SIPp 3.
 
 A plan with voice and no data knew signalling by its port, which a handset's SIP inside ESP does not have. It now carries anything on the IMS session at the same 32 kbit/s, and bills it.
 
-The rest of that step is not built, and each part has a trap:
-
-- **A rating group for IMS bytes** needs a second count at every stage from the phone to the ledger.
-- **Signalling with no credit** could be a fourth exemption, since the frame has a spare value. But exemptions go by the far address alone, at the phone, the replica and the gateway. This one must also go by the session and the class, or the internet session and relayed RTP would be free. Until then a free destination does it, with those two holes.
-- **A call's seconds** could be submitted by the edge at the release. But Rx does not say when a call is answered, so ringing would be billed, and a rescue from an old checkpoint could submit a call twice.
+The rest is in [bills of the IMS](bills-of-the-ims.md).
 
 ## Figures
 

@@ -12,6 +12,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/verify/nr"
 )
 
 // groups is a bill: packets of the rig's size in the two rating groups of bytes, and the seconds of calls.
@@ -36,6 +37,7 @@ func (r *rig) groupsOf(p *phone) (g groups) {
 
 // Each seed has a call of some length beside data, through handovers and restarts at random times.
 func TestACallAndTheDataBesideItAreBilledInTheirOwnGroups(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 65))
 		r := newGrantRig(t, nil)
@@ -71,23 +73,36 @@ func TestACallAndTheDataBesideItAreBilledInTheirOwnGroups(t *testing.T) {
 }
 
 func TestACallBetweenTwoPhonesIsBilledToEachInTheIMSsGroup(t *testing.T) {
+	t.Parallel()
 	const frames = 1200
-	r := newIMSRig(t)
-	p, q := r.handset(r.a1), r.handset(r.b1)
-	p.OnPacket, q.OnPacket = func([]byte) {}, func([]byte) {}
-	for n := range frames {
-		p.SendOn(&p.IMS, r.packet(p, p.IMS.Address, q.IMS.Address, n, true))
-		q.SendOn(&q.IMS, r.packet(q, q.IMS.Address, p.IMS.Address, n, true))
-		if n%100 == 50 {
-			p.Send(r.packet(p, p.Address, q.Address, n, false))
+	for seed := range uint64(8) {
+		random := rand.New(rand.NewPCG(seed, 65))
+		r := newIMSRig(t)
+		p, q := r.handset(r.a1), r.handset(r.b1)
+		heard, data := map[*phone]int{}, 0
+		for _, each := range []*phone{p, q} {
+			each.OnPacket = func([]byte) { heard[each]++ }
 		}
-		r.wait(20 * ms)
-	}
-	r.wait(second)
-	r.finalBills()
-	for _, each := range []*phone{p, q} {
-		got := r.groupsOf(each)
-		r.require(got.data == frames/100 && got.ims == 2*frames && got.seconds-frames/50 <= 1 && got.seconds >= frames/50, "a bill is %+v", got)
+		for n := range frames {
+			p.SendOn(&p.IMS, r.packet(p, p.IMS.Address, q.IMS.Address, n, true))
+			q.SendOn(&q.IMS, r.packet(q, q.IMS.Address, p.IMS.Address, n, true))
+			switch mover := []*phone{p, q}[random.IntN(2)]; {
+			case n%200 == 50 && seed%2 == 0:
+				p.Send(r.packet(p, p.Address, q.Address, n, false))
+				data++
+			case n%200 > 80 && n%200 < 180 && n < frames-100 && random.IntN(60) == 0:
+				mover.Cell().HandOver(mover.UE, map[bool]*cell{true: r.b1, false: r.a1}[mover.Cell() == r.a1.GNB].GNB, nr.Completes)
+			}
+			r.wait(20 * ms)
+		}
+		r.wait(second)
+		r.finalBills()
+		r.wait(session.PhoneCountTakes)
+		for _, each := range []*phone{p, q} {
+			got := r.groupsOf(each)
+			right := got.data == data && got.ims >= heard[p]+heard[q]-data && got.ims <= 2*frames && got.seconds-frames/50 <= 1 && got.seconds >= frames/50
+			r.require(right && p.Handovers+q.Handovers > 0, "seed %d: with %d packets of data, a bill is %+v", seed, data, got)
+		}
 	}
 }
 

@@ -13,17 +13,23 @@ import (
 // A gateway counts those that it has delivered, and an edge those that it has sent, each beside the counts of which they are a part.
 // So in place of IMS bytes that are lost, as many others may be moved.
 
-// imsCountsTake is how many beats they may be behind an Ack that a replica has overheard.
-const imsCountsTake = 3
+// A replica's word can be ahead of those counts. An Ack that it has overheard is so until the gateway's next batch, and what it has
+// carried to phones until the edge's next reading. These are in beats.
+const (
+	gatewayCountTakes = 3
+	edgeCountTakes    = uint32(session.PhoneCountTakes / BeatEvery)
+)
 
 // maxIMSRows is how many of those counts a tab remembers. It forgets the one that has not risen for longest.
 const maxIMSRows = 256
 
 // imsShare is a tab's part of that.
 type imsShare struct {
-	rows     []imsRow
-	sums     [session.IMSReceipt - session.IMSReceived + 1]uint64 // by kind
-	up, down uint64                                               // that have been moved
+	rows                   []imsRow
+	sums                   [session.IMSReceipt - session.IMSReceived + 1]uint64 // by kind
+	up, down               uint64                                               // that have been moved
+	waitingUp, waitingDown uint64                                               // in the records that are due
+	toPhonesUntil          uint32                                               // the beat until which a call to another phone is taken to go on
 }
 
 type imsRow struct {
@@ -54,10 +60,19 @@ func (s *imsShare) raise(n session.Count) uint64 {
 	return rise
 }
 
+// uplinkLeft returns how much uplink is known to be the IMS's, and has not been moved.
+func (s *imsShare) uplinkLeft() uint64 {
+	return *s.sum(session.IMSToPhones) + max(*s.sum(session.IMSToGateways), *s.sum(session.IMSReceipt)) - s.up
+}
+
+func (s *imsShare) downlinkLeft() uint64 { return *s.sum(session.IMSReceived) - s.down }
+
 // move returns how many of a record's bytes are the IMS's, and takes those as moved.
-func (s *imsShare) move(up, down uint64) (imsUp, imsDown uint64) {
-	sentUp := *s.sum(session.IMSToPhones) + max(*s.sum(session.IMSToGateways), *s.sum(session.IMSReceipt))
-	imsUp, imsDown = min(up, sentUp-s.up), min(down, *s.sum(session.IMSReceived)-s.down)
+func (s *imsShare) move(u *unrecorded) (imsUp, imsDown uint64) {
+	if u.waits {
+		s.waitingUp, s.waitingDown = s.waitingUp-min(s.waitingUp, u.up), s.waitingDown-min(s.waitingDown, u.down)
+	}
+	imsUp, imsDown = min(u.up, s.uplinkLeft()), min(u.down, s.downlinkLeft())
 	s.up, s.down = s.up+imsUp, s.down+imsDown
 	return imsUp, imsDown
 }
@@ -70,21 +85,31 @@ func (s *Tabs) MergeIMS(t *Tab, n session.Count, by Source) {
 	if t.ims == nil {
 		t.ims = &imsShare{}
 	}
-	if rise := t.ims.raise(n); rise > 0 && n.Kind == session.IMSSeconds {
+	switch rise := t.ims.raise(n); {
+	case rise == 0:
+	case n.Kind == session.IMSToPhones:
+		t.ims.toPhonesUntil = s.beat + edgeCountTakes
+	case n.Kind == session.IMSSeconds:
 		u := s.touchRecord(t, t.latest(), by)
 		u.seconds = uint32(min(uint64(u.seconds)+rise, 1<<32-1))
 	}
 }
 
-// awaitsIMSCounts reports whether a record that is due must wait for them. It then takes no more bytes.
+// awaitsIMSCounts reports whether a record that is due must wait for them. It then takes no more bytes, and no later one takes its share.
 func (s *Tabs) awaitsIMSCounts(u *unrecorded) bool {
 	t := s.Get(u.Session)
-	if t == nil || t.ims == nil || s.beat-u.last >= imsCountsTake {
+	if t == nil || t.ims == nil {
 		return false
 	}
-	s.place(u, 0)
-	u.closed = true
-	return true
+	share, patience := t.ims, uint32(gatewayCountTakes)
+	if share.toPhonesUntil > u.last {
+		patience = edgeCountTakes
+	}
+	if !u.waits {
+		s.place(u, 0)
+		u.closed, u.waits, share.waitingUp, share.waitingDown = true, true, share.waitingUp+u.up, share.waitingDown+u.down
+	}
+	return s.beat-u.last < patience && (share.waitingUp > share.uplinkLeft() || share.waitingDown > share.downlinkLeft())
 }
 
 // HasIMSCountsOfEdge reports whether an edge has reported any, which shows that the session is a standard UE's.
@@ -104,4 +129,7 @@ func (s *imsShare) code(c *wire.Codec) {
 	}
 	wire.Int(c, &s.up)
 	wire.Int(c, &s.down)
+	wire.Int(c, &s.waitingUp)
+	wire.Int(c, &s.waitingDown)
+	wire.Int(c, &s.toPhonesUntil)
 }

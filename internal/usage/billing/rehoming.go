@@ -62,6 +62,11 @@ func (s *Tabs) Withdraw(row uint32, live session.ID, to Recorder) Statement {
 }
 
 func (s *Tabs) recordAll(t *Tab, to Recorder) {
+	for i := len(s.unrecorded) - 1; i >= 0 && t.ims != nil && t.ims.waitingUp+t.ims.waitingDown > 0; i-- {
+		if s.unrecorded[i].Session == t.Session {
+			s.record(i, to)
+		}
+	}
 	for i := range t.accounts {
 		if t.accounts[i].place != 0 {
 			s.record(t.accounts[i].place-1, to)

@@ -45,6 +45,7 @@ type unrecorded struct {
 	closed       bool  // later bytes go to another, which its account's place names instead
 	up, down     uint64
 	seconds      uint32 // of calls: see ims.go
+	waits        bool   // it is due, and counts in its tab's imsShare
 	opened, last uint32 // beats
 }
 
@@ -144,12 +145,12 @@ func (s *Tabs) Beat(to Recorder) {
 	s.ledgerFull = dated && to.Ledger.Full()
 }
 
-// RecordEnded makes the records of ended sessions, which have nothing to wait for. Call it after each log entry.
+// RecordEnded makes the records of ended sessions, which have no later bytes to wait for. Call it after each log entry.
 func (s *Tabs) RecordEnded(to Recorder) {
 	for _, t := range s.closing {
 		for i := range t.accounts {
-			if t.accounts[i].place != 0 && s.Get(t.Session) != nil && !to.Ledger.Full() {
-				s.record(t.accounts[i].place-1, to)
+			if at := t.accounts[i].place - 1; at >= 0 && s.Get(t.Session) != nil && !to.Ledger.Full() && !s.awaitsIMSCounts(&s.unrecorded[at]) {
+				s.record(at, to)
 			}
 		}
 	}
@@ -171,7 +172,7 @@ func (s *Tabs) record(i int, to Recorder) {
 	}
 	var imsUp, imsDown uint64
 	if t := s.Get(u.Session); t != nil && t.ims != nil {
-		imsUp, imsDown = t.ims.move(u.up, u.down)
+		imsUp, imsDown = t.ims.move(u)
 	}
 	span := uint32(max(u.lastUnixMs-unixMs+999, 0) / 1000)
 	if u.up > imsUp || u.down > imsDown {
@@ -213,5 +214,6 @@ func (u *unrecorded) code(c *wire.Codec) {
 		wire.Int(c, &u.ahead)
 		wire.Int(c, &u.lastUnixMs)
 		wire.Int(c, &u.seconds)
+		c.Bool(&u.waits)
 	}
 }
