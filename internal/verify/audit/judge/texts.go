@@ -56,6 +56,8 @@ func (c *court) texts(events []*record.Event) {
 			t.report = e
 		}
 	}
+	// A deletion empties a mailbox, so those that wait at the end are the latest.
+	slices.SortStableFunc(letters, func(a, b *letter) int { return cmp.Compare(cmp.Or(b.saved, b.sent).At, cmp.Or(a.saved, a.sent).At) })
 	for _, t := range letters {
 		c.textEnded(t, mailboxes)
 	}
