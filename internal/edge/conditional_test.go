@@ -248,6 +248,19 @@ func TestACallOutlivesATargetCoreThatDiesAfterTheCommand(t *testing.T) {
 	}
 }
 
+func TestARequestThatCrossesAnEarlyCommandOutlivesItsTargetsTakeover(t *testing.T) {
+	r := newIMSRig(t)
+	p := r.served(r.a1)
+	r.commandEarly(p, r.b1, 2*second)
+	p.DialEmergency(r.a1.GNB)
+	for range 2 {
+		r.wait(500 * ms)
+		r.b.takeOver(60 * ms)
+	}
+	r.awaitArrival(p, r.b1)
+	r.require(p.Serving() && p.Priority == 1, "the UE has no emergency session: %v, of priority %d", p, p.Priority)
+}
+
 // lingering has UEs leave up to 150 ms after their commands, from gNBs of which one says nothing of that.
 func lingering(script func(*rig, *rand.Rand)) func(*rig, *rand.Rand) {
 	return func(r *rig, random *rand.Rand) {
@@ -267,4 +280,9 @@ func TestConditionalHandoversThatCrossProcedures(t *testing.T) {
 
 func TestConditionalHandoversThatCrossTakeovers(t *testing.T) {
 	underChaos(t, lingering(crossingTakeovers))
+}
+
+// Bug 2542. A restored request lay in the bytes of its UE's record.
+func TestARestoredRequestOutlivesALongerRecord(t *testing.T) {
+	lingering(crossingTakeovers)(newRig(t, federation.Access{}, nil), rand.New(rand.NewPCG(66, 0)))
 }

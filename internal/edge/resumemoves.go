@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/wire"
@@ -63,7 +64,7 @@ func (e *Edge) recallHandover(u *ue, r *handoverRecord) {
 	if !r.arrives {
 		return
 	}
-	u.arrival = &arrival{crossed: r.crossed}
+	u.arrival = &arrival{crossed: slices.Clone(r.crossed)} // the record's bytes are written over
 	if kept := e.restoreConn(r.target); kept != nil {
 		u.arrival.conn, kept.conn.ue = kept.conn, u
 	}
