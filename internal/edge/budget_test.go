@@ -51,6 +51,7 @@ func (r *rig) fallBehind(d time.Duration) {
 
 var budgetStories = []story{
 	{"an edge that stays short of time keeps its oldest calls whole, and takes the others back when it can", func(r *rig) {
+		r.a.callTakes = 1
 		phones, hangUp := r.callers(8)
 		r.a.callTakes = 15
 		r.fallBehind(3200 * ms)
