@@ -256,7 +256,7 @@ func (m *Member) enter(t terms) {
 	m.seat.terms = t
 	m.seat.save()
 	m.counts.pairings++
-	m.active.yieldedAt = 0
+	m.active.yieldedAt, m.panel.heardAt, m.panel.askAt = 0, m.now, m.now
 	m.active.stream.add(pairingItem, func(b []byte) []byte { return wire.Append(b, &t) })
 }
 

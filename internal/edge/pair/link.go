@@ -49,6 +49,7 @@ type status struct {
 	left             uint64 // the last turn whose packets have gone
 	leaving          progress
 	wantsOut, yields bool
+	missesCore       bool // no witness has answered it for missedAfter
 	// From a mirror: the last datagram lay beyond its position.
 	missing bool
 }
@@ -73,7 +74,7 @@ func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.left)
 	wire.Int(c, &s.leaving.turn)
 	wire.Int(c, &s.leaving.bytes)
-	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missing)
+	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missesCore, &s.missing)
 }
 
 // link is a member's end of the datagrams between the two.

@@ -284,6 +284,7 @@ func (m *Member) speak() (next mono.Time) {
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}
 	s.left, s.leaving, s.yields = m.active.left, m.active.leaving, m.yields()
+	s.missesCore = m.missesCore()
 	s.wantsOut = s.pairing != 0 && (m.claims || m.active.wantsOut)
 	return m.sendStream(&s)
 }
@@ -354,7 +355,7 @@ func (m *Member) goOnAlone() {
 }
 
 func (m *Member) leavePairing() {
-	m.seat.terms, m.claims, m.lost = terms{}, false, false
+	m.seat.terms, m.claims, m.lost, m.mirror.missedAt = terms{}, false, false, 0
 	m.seat.save()
 	m.link.hurry()
 	m.panel.askAt = m.now

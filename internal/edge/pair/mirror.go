@@ -25,6 +25,9 @@ type mirror struct {
 	doubts   []uint64 // the turns that have a record of their deliveries
 	trimmed  progress // what the first of those records no longer has
 
+	// missedAt is since when the active member has said that it misses its core, or zero. provenAt is when that answered this one, or zero.
+	missedAt, provenAt mono.Time
+
 	begun bool
 	clock records.Clock // the active member's
 	// lead is how far that member's clock is ahead of this one, by the quickest datagram since leadFrom.
@@ -71,9 +74,25 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 
 // isStranded reports whether the active member does not hear this one, or has lost a core that this one has.
 func (m *Member) isStranded(p *status) bool {
-	lately := func(a *witness.Answer) bool { return m.now.Sub(a.At) < askEvery+askEvery/2 }
-	unheard := m.now.Sub(p.echo)
-	return unheard > MirrorPatience || p.claims && unheard > 2*beatEvery || p.hears == 0 && m.panel.most(m.now, m.witnesses(), lately)
+	unheard, coreless := m.now.Sub(p.echo), m.aloneHearsCore(p)
+	return unheard > MirrorPatience || p.claims && unheard > 2*beatEvery || coreless
+}
+
+// aloneHearsCore reports whether the active member has run, and heard no witness, for some time since most of them answered this one.
+func (m *Member) aloneHearsCore(p *status) bool {
+	r := &m.mirror
+	switch {
+	case !p.missesCore:
+		r.missedAt = 0
+		return false
+	case r.missedAt == 0:
+		r.missedAt, r.provenAt, m.panel.askAt = m.now, 0, m.now
+	case m.now.Sub(m.panel.heardAt) >= missedAfter: // they may have answered it once, between two stalls
+		r.missedAt, r.provenAt = max(r.missedAt, m.panel.heardAt), 0
+	case r.provenAt == 0 && m.panel.most(m.now, m.witnesses(), func(a *witness.Answer) bool { return a.At >= r.missedAt }):
+		r.provenAt = m.now
+	}
+	return r.provenAt != 0 && p.echo.Sub(r.provenAt) >= provenAfter
 }
 
 func (m *Member) applyItems(p *status) {

@@ -390,6 +390,34 @@ func TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore(t *testing.T) {
 	}
 }
 
+// Fault 2426.
+func TestTheMirrorTakesOverWithinHalfACallsPatienceFromAMemberThatHasLostItsCore(t *testing.T) {
+	y := settledToy(t, 7)
+	for phase := range time.Duration(10) {
+		active, mirror := y.awaitPair(ms)
+		y.run(300*ms + phase*3*ms)
+		active.CutFromWitnesses(time.Second)
+		if y.run(140 * ms); mirror.Role() != pair.Alone {
+			t.Fatalf("the active member is %v, and its mirror %v", active.Role(), mirror.Role())
+		}
+		y.run(2 * time.Second)
+	}
+}
+
+func TestNobodyTakesOverWhenBothMembersLoseTheirCoreForAMoment(t *testing.T) {
+	y := settledToy(t, 7)
+	active, mirror := y.awaitPair(ms)
+	for away := 10 * ms; away < 400*ms; away += 7 * ms {
+		active.CutFromWitnesses(away)
+		mirror.CutFromWitnesses(away)
+		for range (away + 200*ms) / ms {
+			if y.run(ms); active.Role() != pair.Active {
+				t.Fatalf("with its core away for %v, the active member is %v", away, active.Role())
+			}
+		}
+	}
+}
+
 // Faults 2400 and 2406.
 func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T) {
 	const away = 5 * time.Second

@@ -18,6 +18,9 @@ const (
 	askEvery = 200 * time.Millisecond
 	// awayAfter is how long a witness may give no answer.
 	awayAfter = 3*askEvery + askEvery/2
+	// The active member asks every watchEvery, since its calls are silent if it has lost its core. After missedAfter with no answer
+	// it says so, and both members ask as often as they may. If only the mirror is answered for provenAfter, that takes over.
+	watchEvery, missedAfter, provenAfter = 20 * time.Millisecond, 45 * time.Millisecond, 15 * time.Millisecond
 	// A member that waits for the witnesses asks again after an eighth of its wait, within these bounds.
 	leastRepeat, mostRepeat = 5 * time.Millisecond, 50 * time.Millisecond
 )
@@ -29,6 +32,7 @@ type panel struct {
 	answers   [federation.MaxReplicas]witness.Answer // the latest of each
 	verdicts  [federation.MaxReplicas]witness.Verdict
 	claimedAt mono.Time
+	heardAt   mono.Time // when the latest answer came
 	askAt     mono.Time
 	reviewAt  mono.Time
 }
@@ -92,10 +96,18 @@ func (m *Member) askWitnesses() (next mono.Time) {
 		p.askAt = m.now.Add(min(max(m.now.Sub(p.claimedAt)/8, leastRepeat), mostRepeat))
 	case m.begins():
 		p.askAt = m.now.Add(mostRepeat)
+	case m.missesCore() || m.mirror.missedAt != 0:
+		p.askAt = m.now.Add(leastRepeat)
+	case m.role() == Active:
+		p.askAt = m.now.Add(watchEvery)
 	default:
 		p.askAt = m.now.Add(askEvery)
 	}
 	return p.askAt
+}
+
+func (m *Member) missesCore() bool {
+	return m.role() == Active && m.now.Sub(m.panel.heardAt) >= missedAfter
 }
 
 func (m *Member) ask(node session.NodeID) {
@@ -123,6 +135,7 @@ func (m *Member) hearWitness(datagram []byte) {
 	if !read || a.Life != m.link.own.id {
 		return
 	}
+	p.heardAt = m.now
 	if m.claims && m.mayBeDeafTo(from) && a.At >= p.claimedAt {
 		p.askAt = m.now
 	}

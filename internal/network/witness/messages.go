@@ -30,7 +30,7 @@ func (m *Mark) Code(c *wire.Codec) {
 	wire.Int(c, &m.Decisions)
 }
 
-// Question is what a member sends each witness, a few times a second.
+// Question is what a member sends each witness, 5 to 50 times a second.
 type Question struct {
 	Life   uint64    // of the member
 	At     mono.Time // on its clock
