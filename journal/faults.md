@@ -458,7 +458,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 781 | [A handover from a gNB without N3 billed what that had lost](bug-781-handover-from-a-gnb-without-n3.md) | Fixed | `TestGNBsThatFail` |
 | 790 | [A bar waited 6 s behind UEs that were waking](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
 | 791 | [A UE was rescued from an edge that was only behind](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
-| 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | **Open** | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn`, `TestKnownAStarvedEdgeKeepsItsCallsAndPromises` |
+| 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | **Open** | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets`, `TestKnownAStarvedEdgeKeepsItsCallsAndPromises` |
 | 800 | [A dead gNB's downlink was billed](dead-gnb.md) | **Open** | `TestNobodyPaysForWhatADeadGNBWasSent` |
 | 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
 | 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
@@ -1010,7 +1010,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed, but `edge-deaths` still drops calls at full size | `TestRestarts` |
 | 2143 | [A planned restart yielded to a mirror whose heap was not prepared](edge-pair.md#the-backlog) | Fixed | None: it shows only in timing, in `edge-deaths` |
 | 2460 | An SMS came again if its UE acknowledged it in a cut, and deregistered as that ended: the goodbye passed the RP-ACK's next repeat, and ended the repeats | Fixed: the RP-ACK goes before each goodbye | `TestSMS` |
-| 2426 | [Calls drop when only the active member loses its core](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
+| 2426 | [Calls dropped when only the active member lost its core](calls-at-a-full-edge.md#a-member-that-loses-its-core-2426) | Fixed | `TestTheMirrorTakesOverWithinHalfACallsPatienceFromAMemberThatHasLostItsCore` |
 | 2381 | [A target wrote off packets whose verdict was only late](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestAnOverdueVerdictCountsWhateverHasHappenedMeanwhile` |
 | 2382 | [A target waited 30 minutes for a source that had lost its records](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
@@ -1019,6 +1019,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2570 | [A starved edge told UEs of their bars up to 43 s late](starved-edges.md#a-bar-was-late-2570) | Fixed | `TestStarvedEdges` |
 | 2571 | [Starved edges left UEs unserved behind voice that nobody heard](starved-edges.md#ues-went-unserved-2571) | Fixed, down to the time that the moves themselves need | `TestSignallingsShareGrowsWithItsWait`, `TestALargeBatchIsTakenInPartsThatAge`, `TestStarvedEdges` |
 | 2572 | A UE went by Xn to another gNB and back while its edge was being taken over. The gNB's error about the connection's former ID closed the present one, so the UE heard no page. | Fixed | `TestStarvedEdges` |
+| 2573 | [A full edge's successor dropped calls that it had restored in time](calls-at-a-full-edge.md#a-takeover-2573) | Fixed | `TestBudget`, `TestASuccessorIsImpatientOnlyWhileItCatchesUp` |
+| 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
 | 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
 | 2461 | [A call that a stalled edge had dropped was called paused](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
 | 2462 | [A call between two UEs that dropped on its way to a stopped target was in no history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |

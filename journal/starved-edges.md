@@ -8,7 +8,7 @@
 
 | what the trace showed | cause | change |
 |---|---|---|
-| 5 to 15 turns a second, of 100 to 300 ms | A system call returns up to 4,096 datagrams, and a turn could spend 40 ms more at each socket on dropping. | A socket has 5 ms, in parts of 256 datagrams. The rest waits for the next turn. |
+| 5 to 15 turns a second, of 100 to 300 ms | A system call returns up to 4,096 datagrams, and a turn could spend 40 ms more at each socket on dropping. | A socket has 5 ms, in parts of 48 kB. The rest waits for the next turn. |
 | A source was idle with 6,000 messages unsent. | The mesh has 24 kB in flight, and its round trip was two of the target's turns. The priority queue was read once a turn, 64 datagrams at most. | The short turns. That queue is now read until it is empty. |
 | Packets had 55 to 75% of the loop while every call had dropped. | Signalling's share was fixed, and its pieces were counted in messages. | The share grows with the wait of the oldest message or timer: 12% at first, 50% at 1 s, 75% at most. |
 | 15,000 messages waited in an inbox, nearly all repeats. | After a gap, a receiver asked for all the rest again in each 500 ms that it spent on the messages behind that gap. | It goes by when a message came. This has no test. |

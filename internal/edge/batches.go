@@ -18,6 +18,7 @@ import (
 
 // FromGNBs takes a batch of GTP-U datagrams, which it may change, and does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
+	e.now = now
 	e.budget.noteQueue(batch, patience)
 	e.budget.current.uplink += uint64(len(batch))
 	if e.n3Waited = 0; len(batch) > 0 {
@@ -29,7 +30,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 	found := e.wanted.Find(&e.tunnels)
 	drops := func(i int) bool {
 		c, waited := found[i], batch[i].Waited
-		return waited > patience && c != nil && (e.budget.swamps(waited, patience) || !e.isSenior(c.ue))
+		return waited > patience && c != nil && (c.ue == nil || !e.spares(c.ue, c.ue.voice.spoke, waited, patience))
 	}
 	prefetch := func(i, link int) {
 		if link < linksToJudge || !drops(i) {
@@ -44,15 +45,28 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 		}
 		if c := found[i]; drops(i) && e.mayShed(&c.tunnels, d.Data) {
 			shed++
-			if c.ue == nil || now >= c.ue.voice.heldUntil { // or it would have been dropped in any case
-				e.budget.current.shed++
-			}
+			e.noteShed(c.ue, d.Data)
 			continue
 		}
 		e.takeN3(now, d.From, d.Data, found[i])
 		e.proxy.KeepBooks() // while they are in the cache
 	}
 	return shed
+}
+
+// noteShed follows the dropping of a stale datagram of uplink. A call that has no place is refused all the same, or its
+// downlink would keep coming for as long as that kept the edge behind.
+func (e *Edge) noteShed(u *ue, datagram []byte) {
+	if u != nil && !u.voice.inCall && e.hasNoPlace() && e.isDueRenewal(u) {
+		if m, _ := gtpu.Parse(datagram); isVoice(m.Payload) && u.voice.heldUntil == 0 {
+			e.refuseCall(u)
+		} else {
+			e.renewRefusal(u, m.Payload)
+		}
+	}
+	if u == nil || !e.isRefused(u) { // or it would have been dropped in any case
+		e.budget.current.shed++
+	}
 }
 
 // linksToJudge of a sender's state, its connection and its UE, say whether a stale packet is dropped.
@@ -106,7 +120,7 @@ func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Durat
 
 func (e *Edge) fromCore(now mono.Time, d udp.Datagram, patience time.Duration) (shed uint64) {
 	if d.Waited > patience {
-		e.now, e.budget.swamped = now, e.budget.swamps(d.Waited, patience)
+		e.now, e.budget.waited, e.budget.patience = now, d.Waited, patience
 		shed = e.proxy.ReceiveStale(now, d, e.sparesDownlink)
 	} else {
 		e.proxy.Receive(now, d)

@@ -23,17 +23,28 @@ const (
 	shortFor = 8
 	// That haste is for the sake of senior calls. If none is senior, or nearly all are, they share the loss for sharedFor measures: a call outlives lost frames.
 	sharedFor = 30
+	// Under lightPercent of lost packets is better than an ended call for as long as a storm lasts, which is lightFor measures.
+	lightPercent = 30
+	lightFor     = 100
+	// No call outlives the loss of totalPercent.
+	totalPercent = 90
+	// A new budget is keptPercent of what the edge has just carried.
+	keptPercent = 90
 	// Calls from before it are ended too only if their own packets have been dropped in swampedFor measures.
 	swampedFor = 3
 	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
 	packetsPercent = 60
 	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
-	risePercent = 3
-	budgetLasts = 10 * time.Second
+	// It does not rise while signalling has waited signallingLags.
+	risePercent    = 3
+	signallingLags = 250 * time.Millisecond
+	budgetLasts    = 10 * time.Second
 	// The calls that began within surgeTakes before a shortage, or earlier in the same surge, are taken for its cause.
 	// The others' packets may wait seniorPatience times as long.
 	surgeTakes     = 2 * time.Second
 	seniorPatience = 2
+	// A call has a frame each way in every carryEvery, though that is stale.
+	carryEvery = 100 * time.Millisecond
 	// UselessAfter is too long a wait for the packets of any call.
 	UselessAfter = time.Second
 	// While they send under one part in outnumberedBy of the uplink, to drop theirs would cure nothing. They then wait twice as long again, and none is ended.
@@ -41,17 +52,18 @@ const (
 	framesPerS    = 50
 	// refuseEvery is how often a refused call's gateway is told, while its voice keeps coming.
 	refuseEvery = 80 * time.Millisecond
-	retellAfter = 5 * refuseEvery // if it comes stale
+	renewEvery  = triage.RedialAfter * 3 / 4 // while its uplink does
+	retellAfter = 5 * refuseEvery            // if it comes stale
 )
 
 // budget is how many calls the edge has time for.
 type budget struct {
-	calls       int // or zero for any number
-	refusedAt   mono.Time
-	surgedAt    mono.Time     // calls from before then are senior
-	swamped     bool          // the datagram that is being read is too late for them too
-	outnumbered bool          // the senior calls were, when packets were last dropped
-	untold      []refusedCall // whose gateways are told in the next Flush
+	calls            int // or zero for any number
+	refusedAt        mono.Time
+	surgedAt         mono.Time     // calls from then and before are senior
+	waited, patience time.Duration // of the stale datagram that is being read
+	outnumbered      bool          // the senior calls were, when packets were last dropped
+	untold           []refusedCall // whose gateways are told in the next Flush
 
 	since    mono.Time
 	current  load // since then
@@ -76,14 +88,15 @@ func (l load) plus(m load) load {
 	return load{l.over + m.over, l.took + m.took, l.swamped + m.swamped, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed, l.uplink + m.uplink}
 }
 
+func (l load) lostPercent() int { return int(100 * l.shed / max(l.carried+l.shed, 1)) }
+
 // fitting returns how many calls would fit, if so many have made this load.
 func (l load) fitting(calls int) int {
-	needed := float64(max(l.took, l.over/100)) * float64(l.carried+l.shed+1) / float64(l.carried+1)
-	return int(float64(calls) * float64(l.over) * packetsPercent / 100 / needed)
+	return int(float64(calls) * float64(l.over) * packetsPercent / 100 / float64(max(l.took, l.over/100)))
 }
 
 func (e *Edge) isSenior(u *ue) bool {
-	return u != nil && u.voice.inCall && u.voice.since < e.budget.surgedAt
+	return u != nil && u.voice.inCall && u.voice.since <= e.budget.surgedAt
 }
 
 // swamps reports whether a wait is too long for the senior calls' packets too.
@@ -97,16 +110,33 @@ func (b *budget) swamps(waited, patience time.Duration) bool {
 	return waited/seniorPatience >= patience
 }
 
+// spares reports whether a stale packet of a call is carried all the same. carriedAt is when the last was, in that direction.
+// A call outlives the loss of most of its frames, and not a silence.
+func (e *Edge) spares(u *ue, carriedAt mono.Time, waited, patience time.Duration) bool {
+	if !u.voice.inCall || waited >= UselessAfter {
+		return false
+	}
+	inTime, isDue := !e.budget.swamps(waited, patience), e.now.Sub(carriedAt) >= carryEvery
+	if e.isSenior(u) {
+		return inTime || isDue
+	}
+	return inTime && isDue
+}
+
 // sparesDownlink reports whether a stale packet for a phone is to be read. A few of a refused call's are, or its gateway would never be told.
 func (e *Edge) sparesDownlink(slot int) bool {
 	if slot >= len(e.receivers) || e.receivers[slot] == nil {
 		return false
 	}
-	u := e.receivers[slot]
-	if e.budget.calls == 0 || u.voice.inCall {
-		return !e.budget.swamped && e.isSenior(u)
+	u, b := e.receivers[slot], &e.budget
+	spared := e.spares(u, u.voice.listened, b.waited, b.patience)
+	if e.isRefused(u) {
+		spared = e.now.Sub(max(u.voice.toldAt, u.voice.listened)) >= retellAfter
 	}
-	return u.voice.heldUntil != 0 && e.now.Sub(u.voice.toldAt) >= retellAfter
+	if spared && !e.isSenior(u) { // it may not be delivered, and then all that follow would be read
+		u.voice.listened = e.now
+	}
+	return spared
 }
 
 func (b *budget) noteQueue(batch []udp.Datagram, patience time.Duration) {
@@ -130,7 +160,7 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 	measure := b.current
 	measure.over = min(now.Sub(b.since), 2*measureOver)
 	b.since, b.current = now, load{}
-	if measure.shed > 0 && 2*measure.voice > measure.carried { // to end calls would not cure a flood of data
+	if measure.shed > 0 && 2*measure.voice > measure.carried || measure.lostPercent() >= totalPercent { // to end calls would not cure a flood of data
 		e.fallShort(measure)
 	} else {
 		e.keepUp(measure)
@@ -142,10 +172,12 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 
 // proofTakes returns how many measures the shortage must last before calls are ended.
 func (b *budget) proofTakes(calls, seniors int) int {
-	switch {
+	switch alike := seniors == 0 || seniors > calls*9/10; {
 	case b.calls != 0 && b.shortage.shed > b.shortage.carried: // a budget needs no second proof
 		return swampedFor
-	case b.calls == 0 && (seniors == 0 || seniors > calls*9/10):
+	case b.shortage.lostPercent() < lightPercent && (alike || b.shortage.swamped < swampedFor):
+		return lightFor
+	case b.calls == 0 && alike && b.shortage.lostPercent() < totalPercent:
 		return sharedFor
 	}
 	return shortFor
@@ -172,7 +204,7 @@ func (e *Edge) fallShort(measure load) {
 	default: // most of the load may be the refused calls'
 		least = min(least, calls*3/4)
 	}
-	b.calls = max(min(b.shortage.fitting(calls), calls*9/10), least, 1)
+	b.calls = max(calls*(100-b.shortage.lostPercent())*keptPercent/(100*100), least, 1)
 	b.short, b.shortage, b.refusedAt = 0, load{}, e.now
 	newestFirst := slices.SortedFunc(maps.Values(e.callers), func(u, v *ue) int {
 		return cmp.Or(cmp.Compare(v.voice.since, u.voice.since), cmp.Compare(v.address, u.address))
@@ -212,6 +244,9 @@ func (e *Edge) keepUp(measure load) {
 		b.calls = 0
 		return
 	}
+	if e.Waited(e.now) >= signallingLags {
+		return
+	}
 	b.calls = max(b.calls, min(measure.fitting(len(e.callers)), b.calls+b.calls*risePercent/100+1))
 }
 
@@ -226,7 +261,7 @@ func (e *Edge) admitsCall(u *ue, far session.Address) bool {
 		u.voice.heldUntil = 0
 	case e.now < u.voice.heldUntil:
 		return false
-	case e.budget.calls != 0 && len(e.callers) >= e.budget.calls:
+	case e.hasNoPlace():
 		e.refuseCall(u)
 		return false
 	}
@@ -240,6 +275,24 @@ func (e *Edge) refuseCall(u *ue) {
 	u.voice.heldUntil = e.now.Add(triage.RedialAfter*3/4 + e.within(triage.RedialAfter/2))
 	if u.voice.peer != 0 { // its downlink may be dropped unread
 		e.stopDownlink(u, u.voice.peer)
+	}
+}
+
+// isRefused reports whether a UE's call has no place, and would get none if it tried again.
+func (e *Edge) isRefused(u *ue) bool {
+	v := &u.voice
+	return e.now < v.heldUntil || v.heldUntil != 0 && !v.inCall && e.hasNoPlace()
+}
+
+func (e *Edge) hasNoPlace() bool { return e.budget.calls != 0 && len(e.callers) >= e.budget.calls }
+
+func (e *Edge) isDueRenewal(u *ue) bool { return e.now.Sub(u.voice.toldAt) >= renewEvery }
+
+// renewRefusal follows a refused call's uplink, read or not. A gateway that tried again would send until the edge had reached that in its queue.
+func (e *Edge) renewRefusal(u *ue, packet session.Packet) {
+	if e.isDueRenewal(u) && isVoice(packet) {
+		e.budget.refusedAt = e.now
+		e.stopDownlink(u, packet.Destination())
 	}
 }
 

@@ -68,6 +68,38 @@ var budgetStories = []story{
 		r.wait(second)
 		r.requireExactBills()
 	}},
+	{"an edge that loses a frame in six for the length of a storm ends no call", func(r *rig) { // bug 1511
+		r.a.callTakes = 1
+		_, hangUp := r.callers(8)
+		r.a.callTakes = 15
+		for range 50 {
+			r.fallBehind(60 * ms)
+			r.wait(60 * ms)
+		}
+		r.require(r.a.count(edge.CallsRefused) == 0, "%d calls have been ended", r.a.count(edge.CallsRefused))
+		hangUp()
+	}},
+	{"a call whose every frame is too late is not silent", func(r *rig) { // bug 2573
+		r.a.callTakes = 1
+		phones, hangUp := r.callers(2)
+		r.wait(2 * second)
+		r.a.behindBy = 5 * patience
+		frames := r.framesInASecond(phones)
+		r.require(slices.Min(frames) >= 16 && slices.Max(frames) <= 24, "the calls carry %v frames of 100", frames)
+		r.a.behindBy = 0
+		hangUp()
+	}},
+	{"a successor that begins behind takes the calls that it has restored for old ones", func(r *rig) { // bug 2573
+		r.a.callTakes = 1
+		phones, hangUp := r.callers(2)
+		r.a.takeOver(50 * ms)
+		r.a.behindBy = patience * 3 / 2
+		r.wait(100 * ms)
+		frames := r.framesInASecond(phones)
+		r.require(slices.Min(frames) >= 98, "the calls carry %v frames of 100", frames)
+		r.a.behindBy = 0
+		hangUp()
+	}},
 	{"an edge that a surge puts behind loses no frame of the calls that it had, and stops the others' downlink at once", func(r *rig) {
 		r.a.callTakes = 1
 		settled, hangUp := r.callers(3)
@@ -104,6 +136,21 @@ var budgetStories = []story{
 		for _, p := range settled {
 			r.requireWhole(p, 60*ms)
 		}
+	}},
+	{"an edge that is too far behind to read any packet stops the downlink of a call that it has never heard", func(r *rig) { // bug 2574
+		r.a.callTakes = 1
+		_, hangUp := r.callers(4)
+		late := r.served(r.a1)
+		r.a.callTakes, r.a.behindBy = 55, 2*edge.UselessAfter
+		r.Await(1500*ms, "calls are refused", func() bool { return r.a.count(edge.CallsRefused) > 0 })
+		hangUpLate := r.call(late)
+		r.wait(200 * ms)
+		r.a.behindBy = 0
+		r.require(r.a.count(edge.CallsRefused) >= 3, "%d calls have been refused", r.a.count(edge.CallsRefused))
+		frames := r.framesInASecond([]*phone{late})[0]
+		r.require(frames == 0, "the refused call has had %d frames in a second", frames)
+		hangUp()
+		hangUpLate()
 	}},
 	{"a full edge is sent no downlink of a call that it keeps refusing", func(r *rig) { // bug 792
 		_, hangUp := r.callers(1)

@@ -78,6 +78,7 @@ func (e *Edge) carryUplink(c *connection, n session.Network, packet session.Pack
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = packet.Destination()
 		if !e.voiceHeard(c.ue, n, c.ue.voice.peer) {
+			e.renewRefusal(c.ue, packet)
 			return
 		}
 	}

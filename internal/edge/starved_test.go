@@ -38,6 +38,16 @@ func (r *rig) awaitToldOfBar(p *phone, within time.Duration) {
 	r.Await(within, "the UE has been told of its bar", func() bool { return !p.Registered() })
 }
 
+// askHeldEdge begins a UE's handover to edge b, whose packets wait too long for it to answer.
+func (r *rig) askHeldEdge() *phone {
+	p := r.served(r.a1)
+	r.b.Proxy().HoldRequests(true)
+	r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+	r.wait(200 * ms)
+	r.require(r.b1.Heard["HandoverRequest"] == 0, "the handover has begun")
+	return p
+}
+
 var starvedStories = []story{
 	{"a connected UE is told of its bar", func(r *rig) { // bug 2570
 		p := r.served(r.a1)
@@ -132,6 +142,38 @@ var starvedStories = []story{
 		feed()
 		r.wait(3 * second)
 		r.require(r.a.Proxy().TakesRequests(r.b.id), "it is not asked again")
+	}},
+	{"a request for a handover waits behind late packets, but only for a second", func(r *rig) { // bug 2574
+		p := r.askHeldEdge()
+		r.Await(second, "the UE reaches the target", func() bool { return p.Handovers > 0 })
+		r.ping(p)
+		r.wait(3 * second)
+	}},
+	{"one that waits outlives its edge", func(r *rig) {
+		p := r.askHeldEdge()
+		r.b.takeOver(50 * ms)
+		r.Await(500*ms, "the UE reaches the target", func() bool { return p.Handovers > 0 })
+		r.ping(p)
+		r.wait(3 * second)
+	}},
+	{"one that has waited too long is refused, and the UE stays", func(r *rig) {
+		p := r.askHeldEdge()
+		feed := r.starve(r.b)
+		r.wait(2400 * ms)
+		feed()
+		r.Await(200*ms, "the handover fails", func() bool { return r.a1.Heard["HandoverPreparationFailure"] > 0 })
+		r.require(r.b1.Heard["HandoverRequest"] == 0, "the handover has begun")
+		r.ping(p)
+		r.b.Proxy().HoldRequests(false)
+		r.handOver(p, r.b1)
+		r.wait(3 * second)
+	}},
+	{"one that is cancelled while it waits is never begun", func(r *rig) {
+		p := r.askHeldEdge()
+		r.a1.Cancel(p.UE)
+		r.wait(3 * second)
+		r.ping(p)
+		r.require(r.b1.Heard["HandoverRequest"] == 0, "the handover has begun")
 	}},
 	{"a UE goes to another gNB and back twice before its edge has read of that", func(r *rig) { // bug 2572
 		p := r.served(r.a1)

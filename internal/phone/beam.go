@@ -21,6 +21,8 @@ type Beam struct {
 	alsoFetch func(i Index, link int) // see Expect
 	shed      *uint64                 // see Shedding
 	spared    func(slot int) bool     // likewise
+
+	callsAskedTo mono.Time // see nextCallAsksAt
 }
 
 // NewBeam returns a Beam with no phones. It panics if cfg.Rand fails.

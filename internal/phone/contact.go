@@ -64,7 +64,7 @@ func (p *phone) expectNothing() { p.probeAt, p.overdue, p.probedAt, p.probes = 0
 
 // expect sets a time by which the phone should hear from its leg 0, unless it is probing already.
 func (p *phone) expect(within time.Duration) {
-	if at := p.now.Add(within); p.probeAt == 0 || at < p.probeAt && p.probedAt == 0 {
+	if at := p.now.Add(within + p.backlog); p.probeAt == 0 || at < p.probeAt && p.probedAt == 0 {
 		p.probeAt = at
 	}
 }
@@ -143,8 +143,8 @@ func (p *phone) answerSilence() {
 	a, first, inCall := p.monitor.shard(p.node.Shard()), p.monitor.replica(p.node), p.inCall(p.now)
 	quiet := p.now.Sub(first.hearsAt)
 	slow, full := quiet < first.patience(), a.listened(p.now) && !first.hasRoom()
-	p.overdue, p.probeAt = cmp.Or(p.overdue, p.now), p.now.Add(signalPatience)
-	patience := corePatience
+	p.overdue, p.probeAt = cmp.Or(p.overdue, p.now), p.now.Add(signalPatience+p.backlog)
+	patience := corePatience + p.backlog
 	if slow {
 		patience *= 2
 	}

@@ -36,7 +36,8 @@ type env struct {
 	unwritten  unwritten
 	delivering *phone // the last that has given the Observer a packet
 	changed    changedBooks
-	pressedAt  mono.Time // see Beam.Pressed
+	pressedAt  mono.Time     // see Beam.Pressed
+	backlog    time.Duration // see Beam.SetBacklog
 
 	// Scratch space.
 	unpacked [session.MTU]byte

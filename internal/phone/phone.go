@@ -132,8 +132,8 @@ func (p *phone) enter(s state) {
 }
 
 func (p *phone) retry(at mono.Time) {
-	p.retryAt, p.tries = at, min(p.tries, 254)+1
-	p.wake(at)
+	p.retryAt, p.tries = at.Add(p.backlog), min(p.tries, 254)+1
+	p.wake(p.retryAt)
 }
 
 // forget drops a phone's session, or its attempt at one.

@@ -49,6 +49,10 @@ func (b *Beam) ReceiveAfter(waited time.Duration, now mono.Time, datagram []byte
 	b.monitor.noteWait(0)
 }
 
+// SetBacklog says how long datagrams wait in the Beam's socket. Its phones wait so much longer for each answer, or their repeats
+// would draw answers faster than it could read them.
+func (b *Beam) SetBacklog(d time.Duration) { b.backlog = d }
+
 // Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.
 // It returns how many it has.
 func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64) {

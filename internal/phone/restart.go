@@ -3,6 +3,7 @@ package phone
 import (
 	"math"
 	"slices"
+	"time"
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
@@ -61,8 +62,20 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
 	}
 	p.state, p.retryAt, p.inherited = searching, now, !from.Frozen
+	if p.inherited && p.inCall(from.TakenAt) && p.fence == p.epoch {
+		p.retryAt = b.nextCallAsksAt(now)
+	}
 	p.wake(p.retryAt)
 	return p.index, nil
+}
+
+// nextCallAsksAt spreads restored calls' requests. Most need none, since their first downlink says that they are served, and
+// a footprint's requests and answers would cost as much as its voice for 50 ms.
+func (b *Beam) nextCallAsksAt(now mono.Time) mono.Time {
+	const every, within = 200 * time.Microsecond, 200 * time.Millisecond
+	at := min(max(b.callsAskedTo, now), now.Add(within))
+	b.callsAskedTo = at.Add(every)
+	return at
 }
 
 // speaksUnanswered reports whether a searching phone sends its voice all the same. A restored one's core most likely still serves it. If

@@ -163,7 +163,7 @@ func (p *phone) showTicket() {
 
 // leaveTarget gives up a target that does not answer the ticket, and reports whether it has.
 func (p *phone) leaveTarget() bool {
-	waited := p.now.Sub(p.askedAt)
+	waited := p.now.Sub(p.askedAt) - p.backlog
 	overdue := p.ignored(p.askedAt) || p.inCall(p.now) && waited >= p.roundTrip()+answerPatience // it may have dropped the grant
 	if waited < corePatience && (!overdue || p.awaitsOverloadedTarget() || p.pass.Ticket == session.Ticket{} || p.alternative() == 0) {
 		return false

@@ -6,8 +6,8 @@ import (
 )
 
 // A system call can return thousands of datagrams, which a starved loop needs a tenth of a second for. Every exchange with a core
-// or another edge takes a turn or more, so the loop takes partDatagrams at a time, and leaves the rest for its next turn.
-const partDatagrams = 256
+// or another edge takes a turn or more, so the loop takes partBytes at a time, and leaves the rest for its next turn.
+const partBytes = 48 << 10
 
 // intake is a socket's ordinary queue.
 type intake struct {
@@ -25,8 +25,12 @@ func (in *intake) Read(notBefore, until mono.Time) []udp.Datagram {
 		in.unread = in.socket.Read(notBefore, until)
 		in.wasFull = len(in.unread) >= fullBatch
 	}
-	part := in.unread[:min(len(in.unread), partDatagrams)]
-	in.unread = in.unread[len(part):]
+	n := 0
+	for bytes := 0; n < len(in.unread) && bytes < partBytes; n++ {
+		bytes += len(in.unread[n].Data)
+	}
+	part := in.unread[:n]
+	in.unread = in.unread[n:]
 	return part
 }
 

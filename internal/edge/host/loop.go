@@ -179,6 +179,7 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 
 func (l *loop) signalPiece(now mono.Time, room int) {
 	l.edge.Proxy().Yield(room == 0)
+	l.edge.Proxy().HoldRequests(l.waited >= holdRequestsAfter)
 	if l.takesN2() {
 		if room = l.front.Deliver(now, room); l.waited >= wakingWaitsAfter {
 			room /= wakingShare
@@ -199,8 +200,9 @@ func (l *loop) readCore(part []udp.Datagram) mono.Time {
 	if len(part) == 0 {
 		l.edge.Proxy().ReadUpTo(now, nil)
 	}
-	for in, until := &l.fromCore, now.Add(packetsFor); len(part) > 0; {
+	for in, began := &l.fromCore, now; len(part) > 0; {
 		in.age(now, part)
+		until := began.Add(visitFor(part))
 		l.waited = max(l.waited, part[0].Waited)
 		l.figures.shed += l.edge.FromCore(now, part, l.pressure.patience(now))
 		l.edge.Proxy().ReadUpTo(now, part)
@@ -224,7 +226,7 @@ func (l *loop) readPriority() (now mono.Time) {
 }
 
 func (l *loop) readN3(now mono.Time) mono.Time {
-	for in, until, more := &l.fromGNBs, now.Add(packetsFor), true; more; {
+	for in, began, more := &l.fromGNBs, now, true; more; {
 		part := in.Read(0, 0)
 		now = max(now, l.n3.ReadAt())
 		in.age(now, part)
@@ -238,7 +240,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 		}
 		l.figures.shed += l.edge.FromGNBs(now, part, l.pressure.patience(now))
 		now = mono.Now()
-		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now < until
+		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < visitFor(part)
 	}
 	return now
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/edge"
 )
 
@@ -27,6 +28,12 @@ const (
 	mostPacketsPercent        = 70
 	pressedFor                = time.Second
 	staleAfter                = 80 * time.Millisecond
+	// While packets wait holdRequestsAfter, which only those of its older calls outlast, it takes no new handover.
+	holdRequestsAfter = staleAfter * 5 / 4
+	// A full edge's successor would carry its backlog for seconds, and a call between two of its UEs would wait in it twice.
+	// So for catchUpFor it drops what has waited catchUpPatience.
+	catchUpPatience = 20 * time.Millisecond
+	catchUpFor      = 300 * time.Millisecond
 	// Any loop drops the packets that have waited uselessAfter, as they have behind a pause of its process. They would be billed,
 	// though their senders have given them up, and could pass a bar that came meanwhile.
 	uselessAfter = edge.UselessAfter
@@ -34,13 +41,14 @@ const (
 
 // pressure measures how much of the loop's time packets take while other work waits.
 type pressure struct {
-	since      mono.Time
-	packets    time.Duration
-	lastTook   time.Duration // the packets of the last turn
-	until      mono.Time     // it is pressed until then
-	signalAt   mono.Time     // when signalling is next due its share
-	pieceTook  time.Duration // its last piece
-	caughtUpAt mono.Time     // when it last had nothing left
+	since          mono.Time
+	packets        time.Duration
+	lastTook       time.Duration // the packets of the last turn
+	until          mono.Time     // it is pressed until then
+	catchesUpUntil mono.Time
+	signalAt       mono.Time     // when signalling is next due its share
+	pieceTook      time.Duration // its last piece
+	caughtUpAt     mono.Time     // when it last had nothing left
 }
 
 // note takes a turn whose packets lasted from began to ended, and reports whether they have taken too much for shareOver.
@@ -67,7 +75,10 @@ func (p *pressure) prolong(now mono.Time) { p.until = now.Add(pressedFor) }
 
 // patience returns how long a packet may have waited, and still be carried.
 func (p *pressure) patience(now mono.Time) time.Duration {
-	if now < p.until {
+	switch {
+	case now < p.catchesUpUntil:
+		return catchUpPatience
+	case now < p.until:
 		return staleAfter
 	}
 	return uselessAfter
@@ -85,4 +96,13 @@ func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited tim
 	percent := min(max(waited/waitPerPercent, leastPercent), mostPercent)
 	dueAt := min(max(p.signalAt, began.Add(-2*packetsFor)), began) // it may have had to wait for the end of a turn
 	p.signalAt, p.pieceTook = dueAt.Add(took*100/percent), took
+}
+
+// visitFor returns how long a turn may stay at a socket, given the last part that it has taken there. A queue that is too long for
+// every call is first cut down: it also has the cores' answers to handovers, and the signalling that it would yield to begins more of those.
+func visitFor(part []udp.Datagram) time.Duration {
+	if len(part) > 0 && part[len(part)-1].Waited > 2*staleAfter {
+		return 6 * packetsFor
+	}
+	return packetsFor
 }

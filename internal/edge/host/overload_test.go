@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,8 @@ func TestSignallingsShareGrowsWithItsWait(t *testing.T) {
 	}
 }
 
+const partDatagrams = 256
+
 type batches struct {
 	sizes  []int
 	readAt mono.Time
@@ -87,7 +90,7 @@ func (b *batches) ReadAt() mono.Time { return b.readAt }
 func (b *batches) Read(_, _ mono.Time) []udp.Datagram {
 	size := b.sizes[0]
 	b.sizes = b.sizes[1:]
-	return make([]udp.Datagram, size)
+	return slices.Repeat([]udp.Datagram{{Data: make([]byte, partBytes/partDatagrams)}}, size)
 }
 
 func TestALargeBatchIsTakenInPartsThatAge(t *testing.T) {
@@ -105,5 +108,25 @@ func TestALargeBatchIsTakenInPartsThatAge(t *testing.T) {
 func TestALoopThatHasBeenPausedDropsWhatHasWaited(t *testing.T) {
 	if patience := new(pressure).patience(mono.Time(time.Hour)); patience < 300*time.Millisecond || patience >= 2*time.Second {
 		t.Errorf("a loop with time to spare carries packets that have waited %v", patience)
+	}
+}
+
+// Packets arrive half as fast as the loop can drop them, and each turn's signalling takes 10 ms.
+func TestALoopThatIsFarBehindReachesFreshPackets(t *testing.T) { // bug 2574
+	const signalling = 10 * time.Millisecond
+	waited := 2 * time.Second
+	for range 500 {
+		visit := visitFor([]udp.Datagram{{Waited: waited}})
+		waited += signalling + visit - 2*visit
+	}
+	if waited > 3*staleAfter {
+		t.Errorf("its packets still wait %v", waited)
+	}
+}
+
+func TestASuccessorIsImpatientOnlyWhileItCatchesUp(t *testing.T) {
+	p := pressure{catchesUpUntil: mono.Time(catchUpFor)}
+	if during, after := p.patience(1), p.patience(mono.Time(catchUpFor)); during >= staleAfter || after != uselessAfter {
+		t.Errorf("it carries packets that have waited %v, and then %v", during, after)
 	}
 }

@@ -57,6 +57,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	left := l.edge.Retain(retainedAt, store)
 	if now := mono.Now(); now.Sub(retainedAt) >= longRetain {
 		l.press(now)
+		l.pressure.catchesUpUntil = now.Add(catchUpFor)
 	}
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())

@@ -78,6 +78,9 @@ func (p *Proxy) turnInbox() {
 	if in := &p.inbox; in.turnedAt != p.now && !in.yields {
 		in.turnedAt, in.allowance = p.now, messagesPerTurn
 		p.readInbox()
+		if len(in.letters) == 0 {
+			p.answerRequests()
+		}
 	}
 }
 
@@ -119,10 +122,13 @@ func (p *Proxy) sayBusy(to session.NodeID) {
 }
 
 func (p *Proxy) inboxDueAt() mono.Time {
-	if len(p.inbox.letters)+len(p.inbox.said) == 0 {
-		return mono.Never
+	switch asked := len(p.requests.bySession) > 0; {
+	case len(p.inbox.letters)+len(p.inbox.said) > 0, asked && !p.requests.held:
+		return p.now + 1
+	case asked:
+		return p.now.Add(busyAfter)
 	}
-	return p.now + 1
+	return mono.Never
 }
 
 // isLate reports whether the oldest message has waited long.
@@ -130,8 +136,11 @@ func (in *inbox) isLate(now mono.Time) bool {
 	return len(in.letters) > 0 && now.Sub(in.letters[0].cameAt) >= busyAfter
 }
 
-// Waited returns for how long the oldest message from another edge has.
+// Waited returns for how long the oldest message from another edge has, but for requests that are held.
 func (p *Proxy) Waited(now mono.Time) (longest time.Duration) {
+	if !p.requests.held {
+		longest = p.requestsWaited(now)
+	}
 	for _, queue := range [...][]letter{p.inbox.letters, p.inbox.said} {
 		if len(queue) > 0 {
 			longest = max(longest, now.Sub(queue[0].cameAt))

@@ -211,6 +211,11 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.figures[malformed]++
 		return
 	}
+	p.clearRequestBefore(from, m)
+	if m, asks := m.(*prepare); asks && (p.requests.held || len(p.requests.bySession) > 0) {
+		p.queueRequest(&request{from: from, cameAt: p.records.Clock().Keep(p.now), prepare: m})
+		return
+	}
 	u := p.withSession(m.about().Session)
 	switch m := m.(type) {
 	case *prepare:

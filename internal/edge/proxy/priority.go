@@ -20,4 +20,5 @@ func (p *Proxy) ReadUpTo(now mono.Time, batch []udp.Datagram) {
 		then = now.Add(-batch[len(batch)-1].Waited)
 	}
 	p.mesh.ReadUpTo(now, then)
+	p.beam.SetBacklog(now.Sub(then))
 }

@@ -7,7 +7,7 @@
 //	verdicts.go   how those two settle the bill for the last packets
 //	messages.go   what those two say
 //	channel.go    how none of that is lost
-//	inbox.go      when an edge acts on that
+//	inbox.go      when an edge acts on that, and requests.go when it begins a handover
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's successor goes on from, and restore.go how
@@ -129,6 +129,7 @@ type Proxy struct {
 	witness       Witness
 	neighbours    []*neighbour
 	inbox         inbox
+	requests      requests
 	meshApart     bool
 
 	awaitingVerdicts map[attempt]*ue
@@ -145,6 +146,7 @@ type Witness interface {
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
 	p.closing = map[session.ID][]*ue{}
+	p.requests.bySession = map[session.ID]*request{}
 	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})

@@ -141,6 +141,7 @@ func (p *Proxy) EndTurn() {
 // KeepChanges puts all of the proxy's records that a turn has changed. It must precede each commit.
 func (p *Proxy) KeepChanges() {
 	p.keepTouched()
+	p.keepRequests()
 	p.KeepBooks()
 	p.keepJournal()
 }

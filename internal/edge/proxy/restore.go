@@ -67,6 +67,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 	p.now, p.startedAt, p.records = now, now, s
 	p.journal.resume(s)
 	p.restoreChannels()
+	p.restoreRequests()
 	p.resumeChannels()
 	r, all := &p.remains, make([]left, 0, s.Len(records.ProxyUE))
 	r.heir, r.dormants, r.others = heir, s.IDs(records.Dormant), make([]*left, 0, cap(all))

@@ -54,6 +54,7 @@ const (
 	EdgeMessage                  // one that it has yet to acknowledge, in the order of sending
 	Verdicts                     // the one that a UE is owed and the one that it owes, by its serial number
 	Uptime                       // there is one, with when the edge last ran while calls were due
+	Request                      // for a handover to this edge, while it waits for its turn, by its session
 )
 
 // Those of NAS procedures and N3 paths are from 64.

@@ -1,0 +1,42 @@
+# Keeping calls at a full edge
+
+**Problem.** `edge-deaths` dropped 1,838 of 2,625 calls on a quiet machine. A call is dropped by 300 ms of silence, and outlives the loss of most of its frames. So each change here spends frames to end a silence.
+
+## A takeover (2573)
+
+With 25,000 UEs, a successor's first frames leave after about 150 ms: 55 to notice, 20 to index, and 60 to 80 to restore the calls. That leaves time. The calls were dropped by what followed.
+
+| what the trace showed | change |
+|---|---|
+| The successor carried its backlog for seconds. A call between two of its UEs waited in that twice. | For 300 ms it drops what has waited 20 ms. |
+| In its first turn no call was senior, since all began at the time of the surge. | A call from that very time is senior. |
+| Once packets were stale, the same calls lost every frame. | Each call has a frame in 100 ms, however stale. |
+| Every restored call asked its core at once. That cost as much as 50 ms of voice. | They ask over 200 ms. Most need not, since their downlink answers for them. |
+| A loss of a tenth for 3 s ended half of the calls (1511). | A loss under 30% ends none for 10 s. A new budget is 90% of what was carried. |
+
+| 16,000 UEs, three takeovers, four shared processors; one run each | dropped | longest silence | frames lost |
+|---|---|---|---|
+| Before | 74 | 382 ms | 18,000 |
+| After | 0 | 244 ms | 44,000 |
+
+| option | why not |
+|---|---|
+| Keep restored calls ready in the mirror | It would do the active member's decoding in every turn, and the gate waits for it. |
+| Restore faster | The profile is flat, at 23 µs a call. The largest part, a new checkpoint, is 18%. |
+
+## A member that loses its core (2426)
+
+It was noticed after 700 ms, since witnesses were asked every 200. The active member now asks every 20 ms, and tells its mirror after 45 with no answer. Both then ask every 5 ms. The mirror takes over only if it is answered, and the other still is not 15 ms later. So a core that stalls for both causes no takeover.
+
+## Four times the calls (2574)
+
+`starved-edge.yaml` with a leader's death left UEs unserved for over 5 s. The target's core socket was 4 s behind, with the answers to its handovers in it.
+
+| cause | change |
+|---|---|
+| Phones repeated their requests while the answers waited in the socket, and drew more. | Each patience grows by the socket's own wait. |
+| Signalling got its share, and used it to begin more handovers. | A socket that is 160 ms behind gets 30 ms a turn. Requests for handovers wait in a queue of their own. |
+| A refused call's gateway tried again after 2 s, and sent until the edge had read that far. | The edge renews the refusal while the uplink comes, read or not. |
+| With every packet stale, no voice was counted, so no budget formed. | A loss of 90% counts whatever the packets are. |
+
+**Wrong guess.** We first made every request wait behind all other messages. Its source is told that it has arrived, so sources no longer held back, and a slow target refused two thirds of an idle crowd. Requests now wait apart only once packets are late.
