@@ -47,6 +47,8 @@ The audit showed it twice in its first run on two processors. Both UEs were refu
 
 A holder draws a new challenge after 3 s, or when it has been taken over. It then read the answer to the first, and took that for a wrong answer to the second. The fix of bug 2070 had the *asker* say whether it had put two challenges, and it had not yet. An answer now names the challenge that it was given to.
 
+A second cause (2525) needs a holder that the mesh has given up, and an asker with no good copy. The asker refused the UE after three rounds. It now waits until it has missed that edge for 6 s. **Cost:** just after an edge has died for good, a UE with no copy registers again 3 s later.
+
 ## Packets went unbilled (2260)
 
 In `edge-deaths` this was bug 2422: a starved turn had three to eight frames of each UE, and a takeover doubts a whole turn.

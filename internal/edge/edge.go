@@ -71,6 +71,7 @@ type Edge struct {
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
+	missedAt     map[session.NodeID]mono.Time // when a fetch first missed an edge, since that was last heard
 	keepers      keepers
 	answerers    answerers
 	names        nameList
@@ -120,6 +121,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
+		missedAt:     map[session.NodeID]mono.Time{},
 		dormants:     map[session.ID]*dormant{},
 		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},

@@ -45,6 +45,8 @@ const (
 	fetchWait    = time.Second
 	fetchRounds  = 12
 	silentRounds = 3
+	// An edge that has been missed for less than stallTakes may only be starved, and no UE gives up its session for that.
+	stallTakes = 6 * time.Second
 	// keepersWait is how long the first few edges have to name the one that has the UE.
 	keepersWait = 250 * time.Millisecond
 	// maxFetches bounds the strangers that wait. The connection of any further one is released, and it tries again.
@@ -116,6 +118,14 @@ func (e *Edge) isLost(f *fetch, edge session.NodeID) bool {
 	return slices.Contains(f.silent, edge) && !e.proxy.Mesh().Reachable(edge)
 }
 
+// mayBeStalled is asked of an edge that has left a round unanswered.
+func (e *Edge) mayBeStalled(edge session.NodeID) bool {
+	if e.proxy.Mesh().Confirmations(edge).Heard >= e.missedAt[edge] {
+		e.missedAt[edge] = e.now
+	}
+	return e.now.Sub(e.missedAt[edge]) < stallTakes && !e.topology.Revoked(edge)
+}
+
 func (e *Edge) beginRound(f *fetch) {
 	f.rounds++
 	e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
@@ -152,7 +162,8 @@ func (e *Edge) endRound(f *fetch) {
 	f.slow = f.slow || len(behind) > 0
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
-	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
+	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
+		slices.ContainsFunc(f.silent, e.mayBeStalled)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)

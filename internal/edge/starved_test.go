@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -95,6 +96,22 @@ var starvedStories = []story{
 		feed()
 		r.Await(3*second, "the UE is served", p.Serving)
 		r.a.turnsEvery = 0
+		r.requireUnbroken(p)
+		r.ping(p)
+		r.wait(3 * second)
+	}},
+	{"a UE that wakes under an edge with no copy of it outlasts a silence of its own edge", func(r *rig) { // bug 2525
+		a, b := r.Topology.Node(r.a.id).Address, r.Topology.Node(r.b.id).Address
+		r.Drop = func(from, to netip.AddrPort) bool { return from == b || to == b }
+		p := r.sleepers(1, 7)[0]
+		r.Drop = func(from, to netip.AddrPort) bool { return from == a || to == a }
+		r.b.do(func() { r.b.Proxy().Say(r.Now(), r.a.id, nil) })
+		r.Await(3*second, "that edge is out of reach", func() bool { return !r.b.Proxy().Mesh().Reachable(r.a.id) })
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		r.wait(4 * second)
+		r.Drop = nil
+		r.Await(5*second, "the UE is served", p.Serving)
 		r.requireUnbroken(p)
 		r.ping(p)
 		r.wait(3 * second)
