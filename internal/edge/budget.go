@@ -2,7 +2,6 @@ package edge
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +58,7 @@ const (
 // budget is how many calls the edge has time for.
 type budget struct {
 	calls            int // or zero for any number
+	elsewhere        int // how many calls the edge's other lanes had when they last met
 	refusedAt        mono.Time
 	surgedAt         mono.Time     // calls from then and before are senior
 	waited, patience time.Duration // of the stale datagram that is being read
@@ -166,7 +166,7 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 		e.keepUp(measure)
 	}
 	if b.calls != 0 && now.Sub(b.refusedAt) < triage.RedialAfter {
-		e.proxy.Pressed(now) // no call has a second leg while another has none
+		e.pressAll(now) // no call has a second leg while another has none
 	}
 }
 
@@ -190,7 +190,7 @@ func (e *Edge) fallShort(measure load) {
 	}
 	b.short++
 	b.shortage = b.shortage.plus(measure)
-	calls, seniors := len(e.callers), e.seniorCalls()
+	calls, seniors := e.callCount(), e.seniorCalls()
 	b.outnumbered = float64(outnumberedBy*seniors*framesPerS)*b.shortage.over.Seconds() < float64(b.shortage.uplink)
 	if b.short < b.proofTakes(calls, seniors) {
 		return
@@ -206,18 +206,19 @@ func (e *Edge) fallShort(measure load) {
 	}
 	b.calls = max(calls*(100-b.shortage.lostPercent())*keptPercent/(100*100), least, 1)
 	b.short, b.shortage, b.refusedAt = 0, load{}, e.now
-	newestFirst := slices.SortedFunc(maps.Values(e.callers), func(u, v *ue) int {
+	newestFirst := slices.SortedFunc(e.allCallers, func(u, v caller) int {
 		return cmp.Or(cmp.Compare(v.voice.since, u.voice.since), cmp.Compare(v.address, u.address))
 	})
 	for _, u := range newestFirst {
-		if len(e.callers) > b.calls && !e.isEmergencyCall(u, u.voice.peer) {
-			e.refuseCall(u)
+		if calls > b.calls && !e.isEmergencyCall(u.ue, u.voice.peer) {
+			e.borrow(u.lane).refuseCall(u.ue)
+			calls--
 		}
 	}
 }
 
 func (e *Edge) callBeginnings() (times []mono.Time) {
-	for _, u := range e.callers {
+	for u := range e.allCallers {
 		times = append(times, u.voice.since)
 	}
 	return times
@@ -225,8 +226,8 @@ func (e *Edge) callBeginnings() (times []mono.Time) {
 
 // seniorCalls counts emergency calls too.
 func (e *Edge) seniorCalls() (calls int) {
-	for _, u := range e.callers {
-		if e.isSenior(u) || e.isEmergencyCall(u, u.voice.peer) {
+	for u := range e.allCallers {
+		if e.isSenior(u.ue) || e.isEmergencyCall(u.ue, u.voice.peer) {
 			calls++
 		}
 	}
@@ -247,7 +248,7 @@ func (e *Edge) keepUp(measure load) {
 	if e.Waited(e.now) >= signallingLags {
 		return
 	}
-	b.calls = max(b.calls, min(measure.fitting(len(e.callers)), b.calls+b.calls*risePercent/100+1))
+	b.calls = max(b.calls, min(measure.fitting(e.callCount()), b.calls+b.calls*risePercent/100+1))
 }
 
 func (e *Edge) isEmergencyCall(u *ue, far session.Address) bool {
@@ -284,7 +285,9 @@ func (e *Edge) isRefused(u *ue) bool {
 	return e.now < v.heldUntil || v.heldUntil != 0 && !v.inCall && e.hasNoPlace()
 }
 
-func (e *Edge) hasNoPlace() bool { return e.budget.calls != 0 && len(e.callers) >= e.budget.calls }
+func (e *Edge) hasNoPlace() bool {
+	return e.budget.calls != 0 && len(e.callers)+e.budget.elsewhere >= e.budget.calls
+}
 
 func (e *Edge) isDueRenewal(u *ue) bool { return e.now.Sub(u.voice.toldAt) >= renewEvery }
 

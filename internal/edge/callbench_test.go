@@ -3,6 +3,7 @@ package edge_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"runtime"
 	"runtime/debug"
@@ -64,7 +65,7 @@ type callBench struct {
 	r       *rig
 	pair    *pairtest.Pair
 	machine *pairtest.Machine
-	edge    *edge.Edge
+	edge    *Edge
 	socket  edgetest.Socket
 	tunnel  netip.AddrPort
 
@@ -100,6 +101,7 @@ func newCallBench(b *testing.B, calls, prepaid, local int) *callBench {
 	}
 	file := federationtest.File(1<<15, shape(federation.Ground, 1), shape(federation.Plane, 3), shape(federation.Plane, 1))
 	r := newRigOf(b, withEdges(file, federation.Access{}, federationtest.Other.Core()), nil)
+	r.a.Processors = *benchLanes
 	for range calls / perBatch {
 		r.provisioned(prepaid*perBatch/100, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 30})
 		r.provisioned(perBatch-prepaid*perBatch/100, admin.Subscriber{})
@@ -149,15 +151,14 @@ func (c *callBench) After(d time.Duration, step func()) {
 // Begin goes on from the records of the rig's edge.
 func (c *callBench) Begin(m *pairtest.Machine, _ []pairtest.Output) {
 	c.require(c.edge == nil, "%v has taken over", m)
-	left := records.Open(&c.a.memory)
+	left := records.Open(c.a.memory[0], c.a.memory[1:]...)
 	m.Store.SetClock(left.Clock())
-	for kind := range records.LabNote {
-		for id, record := range left.All(kind) {
-			m.Store.Put(kind, id, record)
-		}
+	all, _ := new(records.Walk).Append(nil, left, math.MaxInt)
+	for r := range all.All() {
+		m.Store.Lane(r.Lane).Put(r.Kind, r.ID, r.Record)
 	}
 	socket, cfg := c.Listen(c.a.id, func(d udp.Datagram) { c.fromCore = append(c.fromCore, d) })
-	e, err := edge.New(cfg, c, c)
+	e, err := c.newEdge(cfg, c, c)
 	c.require(err == nil, "%v", err)
 	c.machine, c.edge, c.socket = m, e, socket
 	e.Retain(c.Now(), m.Store)
@@ -215,6 +216,6 @@ func (c *callBench) turn() {
 	c.edge.FromCore(now, c.fromCore, patience)
 	c.edge.FromGNBs(now, c.fromGNBs, patience)
 	c.edge.Flush(now)
-	c.edge.Proxy().KeepChanges()
+	c.edge.KeepChanges()
 	c.machine.Commit(pairtest.Output{Deliveries: c.deliveries})
 }

@@ -49,7 +49,7 @@ func conditionalCall(t *testing.T, terms admin.Subscriber) (r *rig, p *phone, ha
 
 func (s *site) proxyCount(name string) uint64 {
 	counters := map[string]uint64{}
-	s.Proxy().Counters(counters)
+	s.Counters(counters)
 	return counters[name]
 }
 

@@ -59,14 +59,16 @@ const releaseWait = 5 * time.Second
 const lateUplinkWait = 500 * time.Millisecond
 
 func (e *Edge) newConnection(g *gnb, u *ue) *connection {
-	c := e.addConnection(g, e.newID())
-	c.ue, c.guessedID = u, e.serials.guessed
+	id, guessed := e.newID()
+	c := e.addConnection(g, id)
+	c.ue, c.guessedID = u, guessed
 	return c
 }
 
 func (e *Edge) addConnection(g *gnb, id n2.AMFID) *connection {
 	c := &connection{IDs: n2.IDs{AMF: id}, gnb: g}
 	e.connections[id], g.unnamed[id] = c, c
+	e.serials.use(id, e.number)
 	e.touchConn(c)
 	return c
 }
@@ -193,6 +195,7 @@ func (e *Edge) closed(c *connection) {
 	e.stop(&c.releaseAt)
 	e.unkeepConn(c)
 	delete(e.connections, c.AMF)
+	e.serials.free(c.AMF)
 	delete(c.gnb.unnamed, c.AMF)
 	if c.gnb.connections[c.RAN] == c {
 		delete(c.gnb.connections, c.RAN)

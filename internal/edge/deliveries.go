@@ -48,7 +48,7 @@ func (e *Edge) deliverInTurn(u *ue) {
 }
 
 func (e *Edge) takeTurn(u *ue) {
-	e.deliveries.take(e.now, e.deliveries.every(e.now))
+	e.deliveries.take(e.now, e.deliveries.every(e.now)*e.sharers())
 	u.pagedForSMS = u.conn == nil
 	e.deliverSMS(u)
 }

@@ -24,6 +24,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -50,15 +51,19 @@ type Edge struct {
 	proxy *proxy.Proxy
 	now   mono.Time
 
+	whole   *Lanes       // nil if it stands alone
+	number  records.Lane // zero unless it is a lane
+	errands errands
+
 	topology *federation.Topology
 	network  network
 
 	gnbs         []*gnb // in file order
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
-	serials      serials
+	serials      *serials // the whole edge's
+	idSweep      idSweep
 	flushed      bool
-	lastSerial   uint64                            // see ids.go
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
@@ -115,8 +120,18 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	if cfg.Topology.EdgeOf(cfg.Credentials.Node) == nil {
 		return nil, fmt.Errorf("node %v is no edge, or is retired", cfg.Credentials.Node)
 	}
-	e := &Edge{
-		self: cfg.Credentials.Node, rand: cfg.Rand, out: out,
+	e := blank(cfg, out)
+	p, err := proxy.New(cfg, core, e.downlink)
+	if err != nil {
+		return nil, err
+	}
+	e.setProxy(p, cfg.Topology)
+	return e, nil
+}
+
+func blank(cfg mesh.Config, out Output) *Edge {
+	return &Edge{
+		self: cfg.Credentials.Node, rand: cfg.Rand, out: out, serials: new(serials),
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
@@ -133,13 +148,11 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]session.NodeID{}},
 		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},
 	}
-	p, err := proxy.New(cfg, core, e.downlink)
-	if err != nil {
-		return nil, err
-	}
+}
+
+func (e *Edge) setProxy(p *proxy.Proxy, t *federation.Topology) {
 	e.proxy, e.answerers = p, answerers{p.Records()}
-	e.configure(cfg.Topology)
-	return e, nil
+	e.configure(t)
 }
 
 // Proxy returns the edge's side towards the core, to which the host gives what comes on the node's own socket.

@@ -4,33 +4,83 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
 // SetRand replaces the source of TMSIs and TEIDs.
-func (e *Edge) SetRand(r io.Reader) { e.rand = r }
+func (s *Lanes) SetRand(r io.Reader) { s.all(s.now, func(e *Edge) { e.rand = r }) }
+
+// SetOnSeal sets each lane's OnSeal.
+func (s *Lanes) SetOnSeal(f func(key [32]byte, count uint32)) {
+	s.all(s.now, func(e *Edge) { e.OnSeal = f })
+}
+
+// first returns the first lane that has a UE, or else the first of all, and has it run in the next Flush.
+func (s *Lanes) first() *Edge {
+	return s.rouse(s.lanes[max(slices.IndexFunc(s.lanes[:], func(l *lane) bool { return l.population() > 0 }), 0)])
+}
+
+// FirstProxy returns that lane's.
+func (s *Lanes) FirstProxy() *proxy.Proxy { return s.first().proxy }
+
+// LanesInUse counts those that have UEs.
+func (s *Lanes) LanesInUse() int {
+	return sum(s, func(e *Edge) int { return min(len(e.residents), 1) })
+}
+
+// Unrestored is a Proxy's.
+func (s *Lanes) Unrestored() int { return sum(s, func(e *Edge) int { return e.proxy.Unrestored() }) }
+
+func sum(s *Lanes, of func(*Edge) int) int {
+	total := of(s.front)
+	for _, l := range s.lanes {
+		total += of(l.Edge)
+	}
+	return total
+}
+
+func joined(s *Lanes, of func(*Edge) string) string {
+	all := of(s.front)
+	for _, l := range s.lanes {
+		all += of(l.Edge)
+	}
+	return all
+}
 
 // MoveIdle starts to move the edge's one UE, as a plan would.
-func (e *Edge) MoveIdle(now mono.Time, to session.NodeID) {
-	e.now = now
-	if len(e.residents) > 0 && !e.residents[0].inHandover() {
+func (s *Lanes) MoveIdle(now mono.Time, to session.NodeID) {
+	s.now = now
+	if e := s.first(); len(e.residents) > 0 && !e.residents[0].inHandover() {
 		e.moveIdle(e.residents[0], to)
 	}
 }
 
 // SetBudget limits the edge's calls, as a shortage would.
-func (e *Edge) SetBudget(now mono.Time, calls int) { e.budget.calls, e.budget.refusedAt = calls, now }
+func (s *Lanes) SetBudget(now mono.Time, calls int) {
+	s.all(now, func(e *Edge) { e.budget.calls, e.budget.refusedAt = calls, now })
+	s.shareBudget()
+}
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
-func (e *Edge) Holds() string {
-	timers := e.Timers()
+func (s *Lanes) Holds() string {
+	held := joined(s, (*Edge).holds)
+	if ids := s.front.serials.inUse.Len(); held == "" && ids > 0 {
+		return fmt.Sprint(ids, " NGAP IDs")
+	}
+	return held
+}
+
+func (e *Edge) holds() string {
+	timers := len(e.timers) + len(e.promptTimers)
 	for _, u := range e.search.all { // it is paged for an hour, whatever has become of it
 		if u.timer.runs() {
 			timers--
@@ -53,42 +103,52 @@ func (e *Edge) Holds() string {
 }
 
 // NamesListed counts the UEs' entries of AppendNames.
-func (e *Edge) NamesListed() int {
-	return len(e.AppendNames(nil))/nameEntryBytes - 2 - len(e.names.answerers)
+func (s *Lanes) NamesListed() int {
+	return len(s.AppendNames(nil))/nameEntryBytes - 2 - len(s.front.names.answerers)
 }
 
 // Timers counts all that run.
-func (e *Edge) Timers() int { return len(e.timers) + len(e.promptTimers) }
+func (s *Lanes) Timers() int {
+	return sum(s, func(e *Edge) int { return len(e.timers) + len(e.promptTimers) })
+}
 
 // EchoRequests counts the rounds of the first gNB.
-func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }
+func (s *Lanes) EchoRequests() uint64 { return s.front.gnbs[0].path.Asked }
 
 // SkipRounds goes on as if the first gNB had answered so many more requests.
-func (e *Edge) SkipRounds(n uint64) {
-	p := &e.gnbs[0].path
+func (s *Lanes) SkipRounds(n uint64) {
+	defer s.sharePaths()
+	p := &s.front.gnbs[0].path
 	p.Asked, p.Settled, p.answeredIn, p.latest = p.Asked+n, p.Settled+n, p.answeredIn+n, p.latest+n
 }
 
 // SkipSerials goes on as if the edge had had so many more connections.
-func (e *Edge) SkipSerials(n uint64) { e.lastSerial += n }
+func (s *Lanes) SkipSerials(n uint64) { s.all(s.now, func(*Edge) {}); s.front.serials.last += n }
 
 // AgeSerials goes on as if the core had given the first serial so much earlier.
-func (e *Edge) AgeSerials(d time.Duration) { e.serials.doubtedUntil = e.serials.doubtedUntil.Add(-d) }
+func (s *Lanes) AgeSerials(d time.Duration) {
+	s.front.serials.doubtedUntil = s.front.serials.doubtedUntil.Add(-d)
+}
 
 // Standby has another edge keep a copy of the edge's one UE, as a plan would.
-func (e *Edge) Standby(now mono.Time, at session.NodeID) {
+func (s *Lanes) Standby(now mono.Time, at session.NodeID) {
+	e := s.first()
 	e.proxy.Standby(now, e.residents[0].phone, at, true)
 }
 
 // MakeRoamer has the edge treat its one UE as a partner's subscriber.
-func (e *Edge) MakeRoamer() { e.residents[0].roamer = true }
+func (s *Lanes) MakeRoamer() { s.first().residents[0].roamer = true }
 
 // StaleRecord names a record that a small edge has not brought up to date, if there is one.
-func (e *Edge) StaleRecord() string {
+func (s *Lanes) StaleRecord() string {
 	const small = 24
-	if len(e.connections)+len(e.byPhone) > small {
+	if sum(s, func(e *Edge) int { return len(e.connections) + len(e.byPhone) }) > small {
 		return ""
 	}
+	return joined(s, (*Edge).staleRecord)
+}
+
+func (e *Edge) staleRecord() string {
 	for _, u := range e.byPhone {
 		if r := new(record); u.isKeptByProxy() {
 			if e.describe(r, u); !bytes.Equal(e.code(r), u.kept) {
@@ -111,8 +171,12 @@ func (e *Edge) StaleRecord() string {
 }
 
 // Unfinished lists the procedures that are under way.
-func (e *Edge) Unfinished() (list []string) {
-	for _, c := range e.connections {
+func (s *Lanes) Unfinished() (list []string) {
+	var all []*connection
+	for _, l := range s.lanes {
+		all = slices.AppendSeq(all, maps.Values(l.connections))
+	}
+	for _, c := range all {
 		switch u := c.ue; {
 		case u == nil:
 			list = append(list, "a connection with no UE")
@@ -126,8 +190,20 @@ func (e *Edge) Unfinished() (list []string) {
 
 // IDAfter returns the AMF UE NGAP ID that an edge gives out after a serial.
 func IDAfter(t *federation.Topology, edge session.NodeID, serial uint64) n2.AMFID {
-	return (&Edge{self: edge, topology: t, lastSerial: serial}).newID()
+	id, _ := (&Edge{self: edge, topology: t, serials: &serials{last: serial}}).newID()
+	return id
 }
 
 // Copies counts the other edges' UEs of which it has one.
-func (e *Edge) Copies() int { return max(len(e.dormants), min(len(e.dormantNames), 1)) }
+func (s *Lanes) Copies() int {
+	return sum(s, func(e *Edge) int { return max(len(e.dormants), min(len(e.dormantNames), 1)) })
+}
+
+// TakeSignals has the lanes act now on what has come on N2, and not in the next Flush.
+func (s *Lanes) TakeSignals(now mono.Time) {
+	for _, l := range s.lanes {
+		l.unkept = l.unkept || len(l.signals) > 0
+		l.takeSignals(now)
+	}
+	s.meet()
+}

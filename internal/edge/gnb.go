@@ -30,6 +30,8 @@ type gnb struct {
 	federation.GNB
 	tunnel      netip.AddrPort
 	path        path
+	use         pathUse
+	shared      rounds // by a front, with its lanes
 	name        string
 	areas       []n2.Area
 	association *association // nil until NG Setup, and after that association ends
@@ -65,7 +67,7 @@ func (e *Edge) dropAssociation(a *association) {
 	e.records().Delete(records.Association, uint64(a.id))
 	if g := a.gnb; g != nil {
 		g.association = nil
-		if e.flushed { // or it has ended with the last process, which says nothing of the gNB
+		if e.flushed && !e.isLane() { // or it has ended with the last process, which says nothing of the gNB
 			e.doubtPath(g)
 		}
 		e.dropConnections(g)
@@ -157,7 +159,9 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	e.keepGNB(g)
 	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice})
 	e.dropConnections(g)
-	e.probePath(g)
+	if !e.isLane() {
+		e.probePath(g)
+	}
 	e.searchAnew()
 	if e.entrance.overloaded {
 		e.tell(g, &n2.OverloadStart{})

@@ -2,10 +2,13 @@ package edge
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/table"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/records"
 	"baton/internal/model/level"
 	"baton/internal/protocol/peer"
 )
@@ -27,23 +30,29 @@ const (
 	skippedSerials  = 1 << 16
 )
 
-// newID returns an ID that no connection has.
-func (e *Edge) newID() n2.AMFID {
-	if e.lastSerial == 0 {
-		e.lastSerial, e.names.changed = uint64(e.random()), true
-		e.serials.guessed = e.topology.AtLevel(level.V6)
+// newID returns an ID that no connection has, and whether its serial is a guess.
+func (e *Edge) newID() (_ n2.AMFID, guessed bool) {
+	s := e.serials
+	s.Lock()
+	defer s.Unlock()
+	if s.last == 0 {
+		s.last, s.guessed = uint64(e.random()), e.topology.AtLevel(level.V6)
 	}
 	for {
-		e.lastSerial++
-		e.names.changed = e.names.changed || e.lastSerial%serialsPerWrite == 0
-		if id := n2.AMFID(uint64(e.self.Core())<<serialBits | e.lastSerial%allSerials); e.connection(id) == nil {
-			return id
+		s.last++
+		if id := n2.AMFID(uint64(e.self.Core())<<serialBits | s.last%allSerials); s.inUse.Get(id) == 0 {
+			return id, s.guessed
 		}
 	}
 }
 
-// serials is how far an edge's core has logged its serial.
+// serials is an edge's IDs, and how far its core has logged their serial. Its lanes hold the lock, and its front need not.
 type serials struct {
+	sync.Mutex
+	last   uint64
+	listed uint64                              // the last with the names
+	inUse  table.Table[n2.AMFID, records.Lane] // one more than the lane of each
+
 	until   uint64 // the last of its latest block, or zero until this process has had one
 	request uint64 // the number of the request that is unanswered, or zero
 	askAt   mono.Time
@@ -51,9 +60,39 @@ type serials struct {
 	guessed bool
 	// doubtedUntil is set if the core knew of no serial either, and has begun at random.
 	doubtedUntil mono.Time
+}
 
-	sweptAt   uint64 // the serial at which no connection was old
-	nextSweep mono.Time
+// use notes that a lane has a connection, or the record of one.
+func (s *serials) use(id n2.AMFID, lane records.Lane) {
+	s.Lock()
+	defer s.Unlock()
+	s.inUse.Put(id, lane+1)
+}
+
+func (s *serials) free(id n2.AMFID) {
+	s.Lock()
+	defer s.Unlock()
+	s.inUse.Delete(id)
+}
+
+// laneOf returns zero for an ID that no lane has.
+func (s *serials) laneOf(id n2.AMFID) records.Lane {
+	if id == 0 {
+		return 0
+	}
+	return max(s.inUse.Get(id), 1) - 1
+}
+
+func (s *serials) latest() uint64 {
+	s.Lock()
+	defer s.Unlock()
+	return s.last
+}
+
+// idSweep is how far releaseOldIDs has got.
+type idSweep struct {
+	sweptAt uint64 // the serial at which no connection was old
+	nextAt  mono.Time
 }
 
 // staleFor is how long a gNB may keep its UEs' connections without N2. SCTP's usual timers give an association up sooner.
@@ -64,18 +103,22 @@ const askSerialsEvery = 500 * time.Millisecond
 
 // tendSerials asks for a block when a process starts, and when half of the last is used.
 func (e *Edge) tendSerials() {
-	s := &e.serials
-	if e.lastSerial-s.sweptAt >= peer.SerialsPerBlock && e.now >= s.nextSweep {
-		e.releaseOldIDs()
+	s := e.serials
+	if e.now >= e.idSweep.nextAt {
+		e.releaseOldIDs(s.latest())
 	}
-	if e.lastSerial+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt || !e.topology.AtLevel(level.V6) {
+	if e.isLane() {
+		return
+	}
+	e.names.changed = e.names.changed || s.last/serialsPerWrite != s.listed/serialsPerWrite
+	if s.last+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt || !e.topology.AtLevel(level.V6) {
 		return
 	}
 	if s.request == 0 {
 		s.request = uint64(e.random())<<32 | uint64(e.random()) | 1
 	}
 	s.askAt = e.now.Add(askSerialsEvery)
-	ask := &peer.AskSerials{Number: s.request, Used: e.lastSerial}
+	ask := &peer.AskSerials{Number: s.request, Used: s.last}
 	if s.guessed {
 		ask.Used = 0
 	}
@@ -83,12 +126,12 @@ func (e *Edge) tendSerials() {
 }
 
 func (e *Edge) serialsGiven(m *peer.Serials) {
-	s := &e.serials
+	s := e.serials
 	if m.Number != s.request {
 		return
 	}
-	if s.guessed || s.until == 0 && e.lastSerial < m.After { // a later block follows on from the last
-		e.lastSerial, e.names.changed = m.After, true
+	if s.guessed || s.until == 0 && s.last < m.After { // a later block follows on from the last
+		s.last, e.names.changed = m.After, true
 	}
 	if m.IsRandom() {
 		s.doubtedUntil = e.now.Add(staleFor)
@@ -104,9 +147,12 @@ const (
 
 // releaseOldIDs ends the connections that have outlasted half of the serials, or seven eighths if they carry a call. The serial would
 // come round to them, and a process that has lost its memory could not pass them over. Their UEs' next packets open new ones.
-func (e *Edge) releaseOldIDs() {
+func (e *Edge) releaseOldIDs(last uint64) {
+	if e.idSweep.nextAt = e.now.Add(sweepIDsEvery); last-e.idSweep.sweptAt < peer.SerialsPerBlock {
+		return
+	}
 	isOld := func(c *connection) bool {
-		age := (e.lastSerial - uint64(c.AMF)) % allSerials
+		age := (last - uint64(c.AMF)) % allSerials
 		return age >= allSerials/2 && c.ue != nil && !c.ue.inHandover() && (!c.ue.voice.inCall || age >= allSerials/8*7)
 	}
 	var old []*connection
@@ -117,9 +163,8 @@ func (e *Edge) releaseOldIDs() {
 		e.release(c, n2.ReleasedByCore)
 	}
 	if len(old) <= sweepLength {
-		e.serials.sweptAt = e.lastSerial
+		e.idSweep.sweptAt = last
 	}
-	e.serials.nextSweep = e.now.Add(sweepIDsEvery)
 }
 
 // mayShareID reports whether a gNB may have another UE under a connection's ID, from an earlier process. NG Setup ends those.

@@ -13,9 +13,9 @@ import (
 // copy of it. While no move is announced, that is a keeper of its 5G-TMSI's slot. Any edge can work those out from the name alone, so
 // one that hears a stranger asks two keepers, and not the whole federation.
 //
-//	5G-TMSI:  slot: 12 bits | 20 bits
+//	5G-TMSI:  slot: 12 bits | 17 bits | lane: 3 bits
 //
-// All of it is random. A slot that outlasted a name would link the UE's names.
+// All but the lane is random. A slot that outlasted a name would link the UE's names.
 
 const (
 	slotShift = 20

@@ -351,17 +351,22 @@ func (r *selfRecord) Code(c *wire.Codec) {
 
 func (e *Edge) selfRecord() selfRecord {
 	clock, q := e.records().Clock(), &e.entrance
-	return selfRecord{
-		n3: e.network.n3, lastSerial: e.lastSerial, serialsUntil: e.serials.until, guessed: e.serials.guessed, doubtedUntil: clock.Keep(e.serials.doubtedUntil),
-		overloaded: q.overloaded, relief: q.relief, relievedAt: clock.Keep(q.relievedAt), bookedTo: clock.Keep(q.bookedTo),
+	r := selfRecord{
+		n3: e.network.n3, overloaded: q.overloaded, relief: q.relief, relievedAt: clock.Keep(q.relievedAt), bookedTo: clock.Keep(q.bookedTo),
 		toldUnixMs: e.plan.toldUnixMs, toldAt: clock.Keep(e.plan.toldAt),
 	}
+	if s := e.serials; !e.isLane() {
+		r.lastSerial, r.serialsUntil, r.guessed, r.doubtedUntil = s.last, s.until, s.guessed, clock.Keep(s.doubtedUntil)
+	}
+	return r
 }
 
 // recallSelf is the inverse of selfRecord.
 func (e *Edge) recallSelf(r *selfRecord) {
 	clock, q := e.records().Clock(), &e.entrance
-	e.lastSerial, e.serials = r.lastSerial, serials{until: r.serialsUntil, guessed: r.guessed, doubtedUntil: clock.Recall(r.doubtedUntil)}
+	if s := e.serials; !e.isLane() {
+		s.last, s.until, s.guessed, s.doubtedUntil = r.lastSerial, r.serialsUntil, r.guessed, clock.Recall(r.doubtedUntil)
+	}
 	q.overloaded, q.relief, q.relievedAt, q.bookedTo = r.overloaded, r.relief, clock.Recall(r.relievedAt), clock.Recall(r.bookedTo)
 	e.plan.toldUnixMs, e.plan.toldAt = r.toldUnixMs, clock.Recall(r.toldAt)
 }

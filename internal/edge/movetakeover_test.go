@@ -248,7 +248,7 @@ func TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain(t *testing.T) {
 	r.Drop = nil
 	r.wait(second)
 	counters := map[string]uint64{}
-	r.b.Proxy().Counters(counters)
+	r.b.Counters(counters)
 	r.require(counters["proxy_handovers_in"] == 1 && counters["edge_last_states_missed"] == 0, "the successor counts %v", counters)
 }
 
@@ -275,7 +275,7 @@ func TestALastStateThatIsSentAgainOvertakesTheBacklog(t *testing.T) {
 	r.b.resume()
 	counters := map[string]uint64{}
 	r.Await(second, "the UE has come", func() bool {
-		r.b.Proxy().Counters(counters)
+		r.b.Counters(counters)
 		return counters["proxy_handovers_in"] > 0
 	})
 	asked := r.b1.Heard["HandoverRequest"]

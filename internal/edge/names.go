@@ -59,22 +59,35 @@ func (l *nameList) unlistAnswerer(g *gnb) {
 func (l *nameList) hasAnswerer(g *gnb) bool { return slices.Contains(l.answerers, entryFor(g)) }
 
 // NamesChanged reports whether AppendNames has something new.
-func (e *Edge) NamesChanged() bool { return e.names.changed && !e.inherited.remains }
+func (e *Edge) NamesChanged() bool {
+	return (e.names.changed || slices.ContainsFunc(e.ledLanes(), func(l *lane) bool { return l.names.changed })) && !e.isRestoring()
+}
 
-// AppendNames appends the list of names, for the next process's RecallNames.
-func (e *Edge) AppendNames(b []byte) []byte {
-	if e.inherited.remains {
-		return append(b, e.names.recalled...)
-	}
-	e.names.changed = false
-	serial := e.lastSerial
-	if e.serials.guessed {
-		serial = 0
-	}
-	b = binary.BigEndian.AppendUint64(b, serial)
+func (e *Edge) isRestoring() bool {
+	return e.inherited.remains || slices.ContainsFunc(e.ledLanes(), func(l *lane) bool { return l.inherited.remains })
+}
+
+func (e *Edge) appendOwnNames(b []byte) []byte {
+	e.names.changed, e.names.recalled = false, nil
 	b = append(b, e.names.entries...)
 	for _, u := range e.search.all {
 		b = appendNameEntry(b, u.name, u.formerName)
+	}
+	return b
+}
+
+// AppendNames appends the list of names, for the next process's RecallNames.
+func (e *Edge) AppendNames(b []byte) []byte {
+	if e.isRestoring() {
+		return append(b, e.names.recalled...)
+	}
+	serial := e.serials.last
+	if e.serials.listed = serial; e.serials.guessed {
+		serial = 0
+	}
+	b = e.appendOwnNames(binary.BigEndian.AppendUint64(b, serial))
+	for _, l := range e.ledLanes() {
+		b = l.appendOwnNames(b)
 	}
 	b = binary.BigEndian.AppendUint64(b, answerersFollow)
 	for _, entry := range e.names.answerers {
@@ -92,8 +105,8 @@ func (e *Edge) readNames(lostRecords bool) {
 	if len(list) < nameEntryBytes {
 		return
 	}
-	if serial := binary.BigEndian.Uint64(list); serial != 0 && lostRecords {
-		e.lastSerial, e.names.changed = serial+skippedSerials, true
+	if serial := binary.BigEndian.Uint64(list); serial != 0 && lostRecords && !e.isLane() {
+		e.serials.last, e.names.changed = serial+skippedSerials, true
 	}
 	ofGNBs := false
 	for list = list[nameEntryBytes:]; len(list) >= nameEntryBytes; list = list[nameEntryBytes:] {
@@ -102,7 +115,7 @@ func (e *Edge) readNames(lostRecords bool) {
 			ofGNBs = true
 		case ofGNBs:
 			e.names.answerers = append(e.names.answerers, entry)
-		case lostRecords:
+		case lostRecords && e.owns(n2.TMSI(entry>>32)):
 			e.addUntold(n2.TMSI(entry>>32), n2.TMSI(entry))
 		}
 	}

@@ -52,6 +52,7 @@ var openingStories = []story{
 		r.wait(second)
 	}},
 	{"UEs wake in the order in which they asked, and no more in a turn than it has room for", func(r *rig) {
+		r.inOneLane()
 		all := r.sleepers(100, 7)
 		r.a.full = true
 		for _, p := range all {
@@ -123,7 +124,7 @@ var openingStories = []story{
 		r.handOver(p, r.b1)
 		r.a.turnsEvery = 20 * ms
 		for range 20_000 {
-			r.b.Proxy().Say(r.Now(), r.a.id, nil)
+			r.b.FirstProxy().Say(r.Now(), r.a.id, nil)
 		}
 		r.wait(500 * ms)
 		r.require(r.b1.HandOver(p.UE, r.a1.GNB, nr.Completes), "the UE cannot be handed over")
@@ -135,14 +136,14 @@ var openingStories = []story{
 		p := r.sleepers(1, 7)[0]
 		r.announce(r.a, r.b, 7, 2*second, 100*second)
 		r.wait(3 * second)
-		r.a.Proxy().Yield(true)
+		r.a.Yield(true)
 		for range 200 { // more than its last turn had room for
-			r.b.Proxy().Say(r.Now(), r.a.id, nil)
+			r.b.FirstProxy().Say(r.Now(), r.a.id, nil)
 		}
 		p.Camp(r.b1.GNB)
 		r.sendUp(p, false)
 		r.wait(4 * second)
-		r.a.Proxy().Yield(false)
+		r.a.Yield(false)
 		r.Await(second, "the UE is served", p.Serving)
 		r.require(r.b.count(edge.Rescues) == 0, "it has been rescued")
 		r.wait(3 * second)
@@ -157,7 +158,7 @@ var openingStories = []story{
 		r.sendUp(p, false)
 		r.Await(6*second, "it has moved", func() bool { return r.b.count(edge.IdleMovesIn) == 1 })
 		counters := map[string]uint64{}
-		r.a.Proxy().Counters(counters)
+		r.a.Counters(counters)
 		r.require(counters["proxy_handovers_begun"] == 1, "the edge counts %v", counters)
 		r.a.turnsEvery, r.b.turnsEvery = 0, 0
 		r.wait(2 * second)

@@ -77,7 +77,7 @@ func (e *Edge) mayAdmit() bool { return e.entrance.allows(e.now) && e.registerin
 
 func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
 	c.applicant = nil
-	e.entrance.take(e.now, admitEvery)
+	e.entrance.take(e.now, admitEvery*e.sharers())
 	e.answerStranger(c, m)
 }
 

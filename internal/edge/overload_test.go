@@ -25,6 +25,7 @@ func (r *rig) flood(n int) {
 
 var overloadStories = []story{
 	{"a crowd waits its turn, and is not rejected", func(r *rig) {
+		r.inOneLane()
 		p := r.newPhone()
 		r.flood(10_000)
 		p.SwitchOn(r.a1.GNB)
@@ -35,6 +36,7 @@ var overloadStories = []story{
 		r.wait(5 * second)
 	}},
 	{"a larger one is turned away, while calls, handovers and pages go on", func(r *rig) {
+		r.inOneLane()
 		caller, sleeper, early, late := r.served(r.b1), r.served(r.a1), r.newPhone(), r.newPhone()
 		r.sleep(sleeper)
 		hangUp := r.call(caller)
@@ -58,6 +60,7 @@ var overloadStories = []story{
 		r.wait(10 * second)
 	}},
 	{"an edge that is behind admits few, and rejects those that have waited too long", func(r *rig) {
+		r.inOneLane()
 		p := r.newPhone()
 		r.a.behind = true
 		p.SwitchOn(r.a1.GNB)

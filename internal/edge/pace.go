@@ -27,5 +27,9 @@ func (e *Edge) Behind(now mono.Time) {
 
 // Waited returns for how long the oldest timer or message from another edge has. It leaves out UEs that wake, which can wait.
 func (e *Edge) Waited(now mono.Time) time.Duration {
-	return max(now.Sub(min(e.timers.next(), now)), e.proxy.Waited(now))
+	longest := max(now.Sub(min(e.timers.next(), now)), e.proxy.Waited(now))
+	for _, l := range e.ledLanes() {
+		longest = max(longest, l.Waited(now))
+	}
+	return longest
 }

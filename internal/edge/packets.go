@@ -198,7 +198,7 @@ func (e *Edge) discardWaiting(u *ue, which session.Networks) {
 func (e *Edge) newTEID(c *connection) n2.TEID {
 	var teid n2.TEID
 	for teid == 0 || e.withTunnel(teid) != nil {
-		teid = n2.TEID(e.random())
+		teid = n2.TEID(e.inLane(e.random()))
 	}
 	e.tunnels.Put(teid, c)
 	return teid

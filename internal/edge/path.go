@@ -109,6 +109,10 @@ func (p *path) owes() bool { return p.Settled < p.usedIn }
 
 // usePath is called for each downlink packet, from within the proxy.
 func (e *Edge) usePath(g *gnb) {
+	if e.isLane() {
+		e.useFrontsPath(g)
+		return
+	}
 	p := &g.path
 	if !p.used && !p.timer.runs() {
 		e.watchPath(g)
@@ -135,7 +139,9 @@ func (e *Edge) askSoon(g *gnb) {
 
 // endRoundNow sends the request that is due at once, since an edge that is stopping waits for its answer. g may be nil.
 func (e *Edge) endRoundNow(g *gnb) {
-	if g != nil && g.path.prover.runs() {
+	if g != nil && e.isLane() {
+		g.use.endsRound = true
+	} else if g != nil && g.path.prover.runs() {
 		e.stop(&g.path.prover)
 		e.echo(g)
 	}
@@ -172,7 +178,7 @@ func (e *Edge) lookAtPath(g *gnb) {
 	if p.misses > missesOfTheDead {
 		e.writeOff(g, p.Asked)
 	}
-	if p.owes() || len(g.connections) > 0 && (p.used || p.misses > 0) {
+	if p.owes() || e.hasConnections(g) && (p.used || p.misses > 0) {
 		e.watchPath(g)
 	} else {
 		p.used, p.misses = false, 0
@@ -204,7 +210,7 @@ func (e *Edge) sendEcho(g *gnb, sequence uint16) {
 
 func (e *Edge) sendStray(g *gnb, sequence uint16) {
 	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(sequence)}
-	if e.byDownlink[stray] == nil {
+	if !e.hasDownlink(stray) {
 		e.sendN3(g.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
 	}
 }
@@ -214,7 +220,7 @@ func (e *Edge) echoed(g *gnb, sequence uint16) { e.answered(g, sequence, true) }
 
 // strayRefused takes an Error Indication for a tunnel that no UE has, which may be the answer to a request.
 func (e *Edge) strayRefused(g *gnb, teid n2.TEID) {
-	if teid>>16 == strayTEIDs {
+	if teid>>16 == strayTEIDs && !e.isLane() {
 		e.answered(g, uint16(teid), false)
 	}
 }
@@ -326,6 +332,7 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 	if p.owes() && round > p.Settled {
 		e.counters[WriteOffs]++
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
+		e.writeOffInLanes(g, round)
 	}
 	p.Settled = max(p.Settled, round)
 	e.forgetSettledTunnels(p)

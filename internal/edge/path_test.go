@@ -72,7 +72,7 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 		{"or stopped", func(r *rig) {
 			r.servedBehindDeadN3()
 			for range 3 {
-				r.a.do(func() { r.a.Proxy().Stop(r.Now(), true) })
+				r.a.do(func() { r.a.Stop(r.Now(), true) })
 				r.wait(100 * ms)
 			}
 			r.restart(0)

@@ -55,7 +55,7 @@ func TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled(t *testing.T) {
 		},
 		"a stop": func(r *rig, _ *phone) {
 			for range 3 {
-				r.a.do(func() { r.a.Proxy().Stop(r.Now(), true) })
+				r.a.do(func() { r.a.Stop(r.Now(), true) })
 				r.wait(100 * ms)
 			}
 			r.restart(0)

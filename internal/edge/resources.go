@@ -52,12 +52,18 @@ func (e *Edge) setDownlink(c *connection, n session.Network, to n2.Tunnel, flows
 	if !to.Exists() {
 		return
 	}
-	// A gNB that gives a tunnel to another UE has lost the connection that had it.
-	if lost := e.byDownlink[to]; lost != nil && lost.gnb == c.gnb && lost.ue != nil && lost.ue != c.ue {
+	e.loseDownlink(to, c)
+	if e.byDownlink[to] = c; e.isLane() {
+		e.errands.downlinks = append(e.errands.downlinks, to)
+	}
+}
+
+// loseDownlink follows a gNB's giving a tunnel to a connection, perhaps of another lane. It has lost any other UE's that had that.
+func (e *Edge) loseDownlink(t n2.Tunnel, to *connection) {
+	if lost := e.byDownlink[t]; lost != nil && lost.gnb.ID == to.gnb.ID && lost.ue != nil && lost.ue != to.ue {
 		e.closeTunnels(lost, session.AllNetworks)
 		e.release(lost, n2.TransportUnavailable)
 	}
-	e.byDownlink[to] = c
 }
 
 // activate asks the gNB of a connected UE for a session's resources (TS 38.413 8.2.1), with a NAS message or none.

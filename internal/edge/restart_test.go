@@ -145,9 +145,9 @@ var restartStories = []story{
 		r.a.kill()
 		r.require(r.a.resume() == 3500, "not all are to be restored")
 		r.a.Flush(r.Now())
-		r.require(r.a.Proxy().Restoring(), "they are restored in one turn")
+		r.require(r.a.FirstProxy().Restoring(), "they are restored in one turn")
 		for _, p := range []*phone{first, caller} {
-			r.a.Edge.N3(r.Now(), r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 1, nil))
+			r.a.FromGNBs(r.Now(), []udp.Datagram{{From: r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), Data: nr.Uplink(p.Tunnel(), 1, nil)}}, patience)
 		}
 		r.require(r.a.count(edge.UplinkPackets) == 2 && r.a.count(edge.UnknownTunnels) == 0, "the edge counts %v", r.a.Status().Counters)
 		r.wait(1500 * ms)
@@ -168,18 +168,18 @@ var restartStories = []story{
 		r.wait(100 * ms)
 		r.a.kill()
 		r.a.resume()
-		r.require(r.a.Proxy().Unrestored() == 999, "%d are still to be restored", r.a.Proxy().Unrestored())
+		r.require(r.a.Unrestored() == 999, "%d are still to be restored", r.a.Unrestored())
 		for _, p := range crowd {
 			frame := nr.Uplink(p.Tunnel(), 1, r.packet(p, p.Address, farEnd, 0, false))
 			r.a.FromGNBs(r.Now(), []udp.Datagram{{From: r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), Data: frame, Waited: 3 * patience}}, patience)
 		}
-		r.require(r.a.Proxy().Unrestored() == 999, "stale uplink leaves %d to be restored", r.a.Proxy().Unrestored())
+		r.require(r.a.Unrestored() == 999, "stale uplink leaves %d to be restored", r.a.Unrestored())
 		r.a.stale = true
 		for _, p := range crowd {
 			r.sendDown(p, p.Address, false)
 		}
 		r.Await(second, "the downlink is dropped", func() bool { return r.a.shed >= 999 })
-		r.require(r.a.Proxy().Unrestored() > 0, "stale downlink has restored them all")
+		r.require(r.a.Unrestored() > 0, "stale downlink has restored them all")
 		r.a.stale = false
 		r.ping(crowd[999])
 	}},

@@ -80,6 +80,7 @@ func (e *Edge) indexConnections() {
 		for i := 0; head.relay != nil && i < len(head.relay.tunnels); i++ {
 			in.tunnels.Put(head.relay.tunnels[i].here, n2.AMFID(id))
 		}
+		e.serials.use(n2.AMFID(id), e.number)
 		if head.serves {
 			in.owned = append(in.owned, n2.AMFID(id))
 		} else {
@@ -112,7 +113,9 @@ func (e *Edge) restoreGNBs() {
 		e.disinherit(n2.GNBID(id))
 	}
 	for _, g := range e.gnbs {
-		e.answerers.recall(g)
+		if !e.isLane() {
+			e.answerers.recall(g)
+		}
 	}
 	for _, id := range e.records().IDs(records.Association) {
 		var r associationRecord
@@ -213,7 +216,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 	}
 	g := e.findGNB(r.gnb)
 	if g == nil || g.association == nil || r.hasRANID && g.connections[r.ran] != nil { // a gNB that has used its ID again has lost this one
-		e.records().Delete(records.Connection, uint64(id))
+		e.dropInherited(id)
 		return nil
 	}
 	c.gnb, c.IDs, c.hasRANID, c.tunnels, c.relay = g, n2.IDs{AMF: id, RAN: r.ran}, r.hasRANID, r.tunnels, r.relay
@@ -280,7 +283,12 @@ func (e *Edge) forEachInherited(g n2.GNBID, do func(n2.AMFID, *connectionHead)) 
 
 // disinherit forgets those. Their UEs are idle when they are restored.
 func (e *Edge) disinherit(g n2.GNBID) {
-	e.forEachInherited(g, func(id n2.AMFID, _ *connectionHead) { e.records().Delete(records.Connection, uint64(id)) })
+	e.forEachInherited(g, func(id n2.AMFID, _ *connectionHead) { e.dropInherited(id) })
+}
+
+func (e *Edge) dropInherited(id n2.AMFID) {
+	e.records().Delete(records.Connection, uint64(id))
+	e.serials.free(id)
 }
 
 // restoreByRANID precedes a lookup by the gNB's ID alone, which only a reset or an error may give.
@@ -341,7 +349,7 @@ func (e *Edge) restoreSome() {
 		e.connection(id)
 	}
 	if len(in.openings)+len(in.unowned)+len(in.owned) == 0 {
-		*in, e.names.recalled = inheritance{}, nil
+		*in = inheritance{}
 	}
 }
 

@@ -41,7 +41,7 @@ type paired struct {
 type term struct {
 	*paired
 	machine *pairtest.Machine
-	edge    *edge.Edge
+	edge    *Edge
 	core    edgetest.Socket
 
 	read       int
@@ -72,9 +72,9 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.FromCore(r.Now(), s.batchOf(d), patience) }) })
 	var err error
 	t.core = socket
-	t.edge, err = edge.New(cfg, t, t)
+	t.edge, err = r.newEdge(cfg, t, t)
 	r.require(err == nil && s.Edge == nil, "%v begins while the other serves: %v", m, err)
-	t.edge.OnSeal = func(key [32]byte, count uint32) { p.toGNBs = append(p.toGNBs, func() { r.noteSeal(key, count) }) }
+	t.edge.SetOnSeal(oneAtATime(func(key [32]byte, count uint32) { p.toGNBs = append(p.toGNBs, func() { r.noteSeal(key, count) }) }))
 
 	var counts [2]uint32
 	_, noRecords := binary.Decode(m.Store.Get(records.SCTPEndpoint, 0), binary.LittleEndian, &counts)
@@ -140,7 +140,7 @@ func (p *paired) readN2() {
 // endTurn takes the place of the proxy's.
 func (p *paired) endTurn() {
 	t, written := p.latest, len(p.toGNBs)
-	t.edge.Proxy().KeepChanges()
+	t.edge.KeepChanges()
 	counts, _ := binary.Append(nil, binary.LittleEndian, [2]uint32{uint32(t.read), uint32(written)}) // it has a fixed size
 	if store := t.machine.Store; !slices.Equal(store.Get(records.SCTPEndpoint, 0), counts) {
 		store.Put(records.SCTPEndpoint, 0, counts)

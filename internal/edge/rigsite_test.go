@@ -18,15 +18,15 @@ import (
 
 // site is an edge and its sockets.
 type site struct {
-	*edge.Edge
+	*Edge
 	r        *rig
 	id       session.NodeID
 	n3       netip.Addr
 	wake     func()
-	memory   memory
-	names    []byte // on its disk
-	behind   bool   // its host always has more input
-	yields   bool   // in every other turn
+	memory   []records.Memory // the front's, and then the lanes'
+	names    []byte           // on its disk
+	behind   bool             // its host always has more input
+	yields   bool             // in every other turn
 	links    map[edge.Association]*cell
 	stale    bool // its datagrams have waited longer than patience
 	shed     uint64
@@ -81,7 +81,7 @@ func (s *site) turn() mono.Time {
 		s.Behind(r.Now())
 	}
 	if s.yields {
-		s.Proxy().Yield(!s.Proxy().Yields())
+		s.Yield(!s.FirstProxy().Yields())
 	}
 	if s.callTakes != 0 {
 		s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
@@ -105,7 +105,8 @@ func (s *site) endTurn() mono.Time {
 	if s.pair != nil {
 		s.pair.endTurn()
 	} else {
-		s.Proxy().EndTurn()
+		s.KeepChanges()
+		s.Proxy().Records().Commit()
 	}
 	if stale := s.StaleRecord(); stale != "" {
 		s.r.Fatalf("edge %v has ended a turn with a stale record: %s", s.id, stale)
@@ -125,12 +126,15 @@ func (s *site) resume() int {
 	r := s.r
 	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.shed += s.FromCore(r.Now(), s.batchOf(d), patience) }) })
 	var err error
-	s.Edge, err = edge.New(cfg, sender{s, socket}, output{s})
+	s.Edge, err = r.newEdge(cfg, sender{s, socket}, output{s})
 	r.require(err == nil, "%v", err)
-	s.OnSeal = r.noteSeal
+	s.SetOnSeal(oneAtATime(r.noteSeal))
 	s.wake()
 	s.dying, s.lossy = false, false
-	store := records.Open(&s.memory)
+	for len(s.memory) <= records.Lanes {
+		s.memory = append(s.memory, new(memory))
+	}
+	store := records.Open(s.memory[0], s.memory[1:]...)
 	for _, q := range s.outbox {
 		if proxy.Unsent(store, store.Turn(), q.label) {
 			output{s}.N3(q.to, q.datagram)
@@ -259,6 +263,7 @@ func (o output) N3(to netip.AddrPort, datagram []byte) {
 func (o output) Abort(a edge.Association) { delete(o.links, a) }
 
 func (s *site) take(from edge.Association, m n2.Message) {
+	defer s.TakeSignals(s.r.Now())
 	if first, opens := m.(*n2.InitialUEMessage); opens {
 		s.QueueOpening(s.r.Now(), from, first)
 		return

@@ -304,7 +304,7 @@ var smsStories = []story{
 	{"an edge whose packets leave no time holds texts back", func(r *rig) {
 		r.textABusyEdge(func(busy bool) {
 			r.a.yields = busy
-			r.a.Proxy().Yield(busy)
+			r.a.Yield(busy)
 		})
 	}},
 	{"both ends are handed over in the middle of long texts", func(r *rig) {

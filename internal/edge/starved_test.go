@@ -15,11 +15,11 @@ func TestStarvedEdges(t *testing.T) { play(t, starvedStories, federation.Access{
 
 // starve leaves an edge time only for packets and for what keeps a promise, until feed is called.
 func (r *rig) starve(s *site) (feed func()) {
-	s.Proxy().Yield(true)
+	s.Yield(true)
 	s.full = true
 	r.crowdInbox(s, 200) // more than its last turn had room for
 	return func() {
-		s.Proxy().Yield(false)
+		s.Yield(false)
 		s.full = false
 		s.wake()
 	}
@@ -29,7 +29,7 @@ func (r *rig) crowdInbox(s *site, notes int) {
 	other := map[*site]*site{r.a: r.b, r.b: r.a}[s]
 	other.do(func() {
 		for range notes {
-			other.Proxy().Say(r.Now(), s.id, nil)
+			other.FirstProxy().Say(r.Now(), s.id, nil)
 		}
 	})
 }
@@ -42,7 +42,7 @@ func (r *rig) awaitToldOfBar(p *phone, within time.Duration) {
 // askHeldEdge begins a UE's handover to edge b, whose packets wait too long for it to answer.
 func (r *rig) askHeldEdge() *phone {
 	p := r.served(r.a1)
-	r.b.Proxy().HoldRequests(true)
+	r.b.HoldRequests(true)
 	r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
 	r.wait(200 * ms)
 	r.require(r.b1.Heard["HandoverRequest"] == 0, "the handover has begun")
@@ -105,7 +105,7 @@ var starvedStories = []story{
 		r.Drop = func(from, to netip.AddrPort) bool { return from == b || to == b }
 		p := r.sleepers(1, 7)[0]
 		r.Drop = func(from, to netip.AddrPort) bool { return from == a || to == a }
-		r.b.do(func() { r.b.Proxy().Say(r.Now(), r.a.id, nil) })
+		r.b.do(func() { r.b.FirstProxy().Say(r.Now(), r.a.id, nil) })
 		r.Await(3*second, "that edge is out of reach", func() bool { return !r.b.Proxy().Mesh().Reachable(r.a.id) })
 		p.Camp(r.b1.GNB)
 		r.sendUp(p, false)
@@ -153,12 +153,12 @@ var starvedStories = []story{
 			r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
 		}
 		r.wait(1900 * ms)
-		r.require(r.a.Proxy().TakesRequests(r.b.id), "it is given up too soon")
+		r.require(r.a.FirstProxy().TakesRequests(r.b.id), "it is given up too soon")
 		r.wait(200 * ms)
-		r.require(!r.a.Proxy().TakesRequests(r.b.id) && r.b.Waited(r.Now()) >= 2*second, "it is still asked, or does not know how late it is")
+		r.require(!r.a.FirstProxy().TakesRequests(r.b.id) && r.b.Waited(r.Now()) >= 2*second, "it is still asked, or does not know how late it is")
 		feed()
 		r.wait(3 * second)
-		r.require(r.a.Proxy().TakesRequests(r.b.id), "it is not asked again")
+		r.require(r.a.FirstProxy().TakesRequests(r.b.id), "it is not asked again")
 	}},
 	{"a request for a handover waits behind late packets, but only for a second", func(r *rig) { // bug 2574
 		p := r.askHeldEdge()
@@ -181,7 +181,7 @@ var starvedStories = []story{
 		r.Await(200*ms, "the handover fails", func() bool { return r.a1.Heard["HandoverPreparationFailure"] > 0 })
 		r.require(r.b1.Heard["HandoverRequest"] == 0, "the handover has begun")
 		r.ping(p)
-		r.b.Proxy().HoldRequests(false)
+		r.b.HoldRequests(false)
 		r.handOver(p, r.b1)
 		r.wait(3 * second)
 	}},

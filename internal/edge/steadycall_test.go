@@ -20,7 +20,7 @@ func TestSuccessorsBillSteadyCallsExactlyFromTheJournal(t *testing.T) {
 		hangUps = append(hangUps, r.call(r.switchOn(p, r.a1)))
 		r.wait(23 * ms)
 	}
-	pages := func() int { return r.a.Proxy().Records().Len(records.Journal) }
+	pages := func() int { return r.a.FirstProxy().Records().Len(records.Journal) }
 	for i := range 12 {
 		r.wait(1200*ms + time.Duration(i)*47*ms)
 		r.require(pages() > 0 && pages() < 500, "the journal has %d pages", pages())

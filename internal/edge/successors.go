@@ -44,7 +44,7 @@ func (e *Edge) forgetSubscriber(u *ue) {
 }
 
 // A home's sessions have rising IDs. A UE that is still registering has none.
-func (e *Edge) hasSuccessor(n *successorNote) bool {
+func (n *successorNote) isMetAt(e *Edge) bool {
 	u := e.bySubscriber[n.imsi]
 	return u != nil && u.ending == nil && (u.sessionID == 0 || u.sessionID > n.session)
 }
@@ -52,23 +52,27 @@ func (e *Edge) hasSuccessor(n *successorNote) bool {
 // lookForSuccessor follows the start of a UE's deregistration.
 func (e *Edge) lookForSuccessor(u *ue, imsi session.IMSI) {
 	note := &successorNote{imsi: imsi, session: u.sessionID, name: u.tmsi}
-	if e.hasSuccessor(note) {
-		e.supersede(note)
-		return
-	}
-	for _, edge := range e.otherEdges() {
-		e.proxy.Say(e.now, edge, notes.Append(nil, note))
-	}
+	e.atMeeting(func() {
+		if e.findLane(note.isMetAt) != nil {
+			e.supersede(note)
+			return
+		}
+		for _, edge := range e.otherEdges() {
+			e.proxy.Say(e.now, edge, notes.Append(nil, note))
+		}
+	})
 }
 
 func (e *Edge) successorNoted(from session.NodeID, note *successorNote) {
-	switch {
-	case note.found:
+	if note.found {
 		e.supersede(note)
-	case e.hasSuccessor(note):
-		note.found = true
-		e.proxy.Say(e.now, from, notes.Append(nil, note))
+		return
 	}
+	e.atMeeting(func() {
+		if note.found = e.findLane(note.isMetAt) != nil; note.found {
+			e.proxy.Say(e.now, from, notes.Append(nil, note))
+		}
+	})
 }
 
 // supersede pages a name no more. A UE that is connected under it is still told, since it may have a copy of the SIM.

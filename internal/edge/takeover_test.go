@@ -75,6 +75,7 @@ var takeoverStories = []story{
 		}
 	}},
 	{"so are registrations that wait, and the gNBs hear of the overload's end once", func(r *rig) {
+		r.inOneLane()
 		p := r.newPhone()
 		r.flood(2000)
 		p.SwitchOn(r.a1.GNB)

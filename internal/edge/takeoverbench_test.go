@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
@@ -30,6 +31,7 @@ func (nowhere) Send(netip.AddrPort, []byte)             {}
 func BenchmarkTakeover(b *testing.B) {
 	const ues, calls, perBatch = 25_000, 2750, 1000
 	r := newRigOf(b, rigFile(1, federation.Access{}, federationtest.Other.Core()), nil)
+	r.a.Processors = *benchLanes
 	for range ues / perBatch {
 		for _, p := range r.provisioned(perBatch, admin.Subscriber{}) {
 			p.SwitchOn(r.a1.GNB)
@@ -56,8 +58,12 @@ func BenchmarkTakeover(b *testing.B) {
 
 	took := map[string]time.Duration{}
 	for b.Loop() {
-		memory, at := slices.Clone(left), now
-		e, err := edge.New(cfg, nowhere{}, nowhere{})
+		var memories []records.Memory
+		for _, m := range left {
+			memories = append(memories, new(memory(slices.Clone(m.Bytes()))))
+		}
+		at := now
+		e, err := r.newEdge(cfg, nowhere{}, nowhere{})
 		r.require(err == nil, "%v", err)
 		runtime.GC()
 		began := time.Now()
@@ -67,25 +73,25 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 		endTurn := func() {
 			e.Flush(at)
-			e.Proxy().EndTurn()
+			e.KeepChanges()
+			e.Proxy().Records().Commit()
 			at = at.Add(ms)
 		}
-		store := records.Open(&memory)
+		store := records.Open(memories[0], memories[1:]...)
 		lap("open")
 		e.Retain(at, store)
 		lap("index")
 		for batch := range slices.Chunk(frames, 256) {
 			for _, frame := range batch {
-				e.N3(at, tunnel, slices.Clone(frame))
+				e.FromGNBs(at, []udp.Datagram{{From: tunnel, Data: frame}}, patience)
 			}
 			endTurn()
 		}
 		lap("calls")
 		r.require(e.Status().Counters[edge.UplinkPackets] == calls, "the edge counts %v", e.Status().Counters)
-		for e.Proxy().Restoring() {
-			e.Proxy().RestoreAll(at)
-			endTurn()
-		}
+		e.EachLane(func(_ records.Lane, p *proxy.Proxy, _ udp.Sender) { p.RestoreAll(at) })
+		at = at.Add(ms)
+		endTurn()
 		lap("rest")
 	}
 	for name, sum := range took {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -35,13 +36,25 @@ type turn struct {
 	waitedIn  window // it waits for its peer once in a window, since a gNB that loses patience cancels and asks again
 }
 
-// peerOf returns the other end of a UE's call, if that is at this edge too and has not been told to go.
+// peerOf returns the other end of a UE's call, if that is in this lane too and has not been told to go.
 func (e *Edge) peerOf(u *ue) *ue {
 	peer := e.callers[u.voice.peer]
 	if !u.voice.inCall || peer == nil || peer == u || peer.voice.peer != u.address || peer.departure != nil && peer.departure.commanded {
 		return nil
 	}
 	return peer
+}
+
+// withPeer calls do with that other end, or nil, and its lane. If it may be in another lane, that waits for their meeting.
+func (e *Edge) withPeer(u *ue, do func(peer *ue, at *Edge)) {
+	if peer := e.peerOf(u); peer != nil || !u.voice.inCall || e.topology.AnchorOf(u.voice.peer) == 0 {
+		do(peer, e)
+		return
+	}
+	e.atMeeting(func() {
+		at := cmp.Or(e.findLane(func(lane *Edge) bool { return lane.peerOf(u) != nil }), e)
+		do(at.peerOf(u), at)
+	})
 }
 
 // commandInTurn takes a target's word that it is ready for a UE.
@@ -51,20 +64,29 @@ func (e *Edge) commandInTurn(u *ue, ready *readyNote) {
 		return
 	}
 	d.ready = ready
-	switch peer := e.peerOf(u); {
+	e.withPeer(u, func(peer *ue, at *Edge) {
+		if d == u.departure && !d.commanded && !u.gone {
+			e.commandBeside(u, peer, at)
+		}
+	})
+}
+
+// commandBeside times the commands of a UE and of its peer, which may be nil.
+func (e *Edge) commandBeside(u, peer *ue, at *Edge) {
+	switch d := u.departure; {
 	case peer == nil:
 		e.commandAt(u, u.turn.notBefore)
 	case peer.departure == nil || peer.departure.ready == nil:
 		e.commandAt(u, e.waitForPeer(u, peer))
 	case peer.departure.to == d.to:
-		e.commandAt(peer, e.now)
+		at.commandAt(peer, e.now)
 		e.commandAt(u, e.now)
 	case e.goesToGround(d):
-		e.commandAt(peer, e.now)
+		at.commandAt(peer, e.now)
 		e.commandAt(u, e.now.Add(turnLength))
 	default:
 		e.commandAt(u, e.now)
-		e.commandAt(peer, e.now.Add(turnLength))
+		at.commandAt(peer, e.now.Add(turnLength))
 	}
 }
 
@@ -84,9 +106,11 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 		e.after(&u.timer, min(at.Sub(e.now), soundEvery), func() { e.commandAt(u, at) })
 		return
 	}
-	if peer := e.peerOf(u); peer != nil {
-		peer.turn.notBefore = e.now.Add(turnLength)
-	}
+	e.withPeer(u, func(peer *ue, _ *Edge) {
+		if peer != nil {
+			peer.turn.notBefore = e.now.Add(turnLength)
+		}
+	})
 	d, last := u.departure, max(u.voice.spoke, u.voice.listened)
 	if last == 0 || e.now.Sub(last) >= frameWait {
 		e.command(u, d.ready)

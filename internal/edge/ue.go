@@ -330,7 +330,7 @@ func (e *Edge) rename(u *ue) {
 		return
 	}
 	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.withName(u.tmsi) != nil {
-		u.tmsi = n2.TMSI(e.random())
+		u.tmsi = n2.TMSI(e.inLane(e.random()))
 	}
 	e.byTMSI[u.tmsi], u.renamed = []*ue{u}, true
 	e.chooseStandby(u)

@@ -164,7 +164,7 @@ func TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords(t *testing.T) {
 		p := r.handedOverBeforeAnAnswer(terms)
 		r.killWithItsMachine(func() { r.wait(5 * second) })
 		r.wait(15 * second)
-		r.require(r.b.Proxy().Saved(), "the target has counts to save")
+		r.require(r.b.Saved(), "the target has counts to save")
 		p.down.bytes -= 10 * 88
 		r.requireExactBills()
 	})

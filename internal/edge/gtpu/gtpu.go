@@ -166,3 +166,8 @@ func (m Message) LostTunnel() (teid uint32, ok bool) {
 	}
 	return binary.BigEndian.Uint32(m.Payload[1:]), true
 }
+
+// IsForTunnel reports whether a datagram, which may be malformed, says that it is a G-PDU or an End Marker.
+func IsForTunnel(datagram []byte) bool {
+	return len(datagram) > 1 && (Type(datagram[1]) == GPDU || Type(datagram[1]) == EndMarker)
+}

@@ -80,7 +80,7 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, conn.Close()) }()
 	for past := map[string]uint64{}; ctx.Err() == nil && err == nil; {
 		g := &gate{
-			process: p, conn: conn, store: pair.Open(p.seatMemory, p.recordMemory), past: past,
+			process: p, conn: conn, store: pair.Open(p.seatMemory, p.recordMemory, p.laneMemories...), past: past,
 			posted: make(chan *posted, postedTurns), serves: make(chan struct{}), over: make(chan struct{}),
 		}
 		g.member, err = pair.New(mono.Now(), pair.Config{

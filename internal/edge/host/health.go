@@ -174,13 +174,14 @@ func (l *loop) counters(ofEdge edge.Counters) map[string]uint64 {
 		"edge_addresses_refused": l.figures.strangers,
 		"edge_packets_late":      l.figures.late,
 		"edge_packets_shed":      l.figures.shed,
+		"edge_steps_shared":      l.crew.shifts,
 		"edge_ngap_faults":       l.front.Uncoded,
 		"edge_gnbs_not_reading":  l.front.NotReading,
 	}
 	for c, count := range ofEdge {
 		counters["edge_"+edge.Counter(c).String()] = count
 	}
-	l.edge.Proxy().Counters(counters)
+	l.edge.Counters(counters)
 	l.core.Counters(counters)
 	n3 := map[string]uint64{}
 	l.n3.Counters(n3)

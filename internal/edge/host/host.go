@@ -8,6 +8,7 @@
 //	host.go   the process
 //	term.go   each time that it serves, from its first turn to its last
 //	loop.go   a turn
+//	crew.go   the threads that help with a long one
 //	gate.go   a member of a pair
 package host
 
@@ -70,6 +71,7 @@ type process struct {
 	lastNames []byte     // of the last process, until they are used
 
 	recordMemory, seatMemory records.Memory
+	laneMemories             []records.Memory
 	outboxMemory             udp.Memory // or nil
 	keepsUEs                 bool       // those are shared memory
 
@@ -109,7 +111,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if e.Topology.Replicas(p.self.Shard()) == federation.MaxMembers { // a retired member may return
 		return p.runPaired(ctx)
 	}
-	store := records.Open(p.recordMemory)
+	store := records.Open(p.recordMemory, p.laneMemories...)
 	if !pair.Single(p.seatMemory, store) {
 		udp.EmptyOutbox(p.outboxMemory)
 	}
@@ -168,7 +170,11 @@ func (p *process) checkSharing(sharing addresses.Sharing) error {
 // openMemories opens the files in which it keeps things for its next process. The records have the UEs' keys, so they go once they are of no use.
 func (p *process) openMemories() (closeAll func() error) {
 	var files []*shm.File
-	for _, name := range []string{"ues", "seat", "outbox1"} {
+	names := []string{"ues", "seat", "outbox1"}
+	for lane := range records.Lanes {
+		names = append(names, fmt.Sprint("lane", lane+1))
+	}
+	for _, name := range names {
 		path, err := shm.Path(p.File, p.Credentials.Authority.RawSubjectPublicKeyInfo, fmt.Sprintf("%v.%s", p.Member, name))
 		var file *shm.File
 		if err == nil {
@@ -180,9 +186,12 @@ func (p *process) openMemories() (closeAll func() error) {
 		}
 		files = append(files, file)
 	}
-	p.recordMemory, p.seatMemory = new(records.Heap), new(records.Heap)
-	if p.keepsUEs = len(files) == 3; p.keepsUEs {
+	p.recordMemory, p.seatMemory, p.laneMemories = new(records.Heap), new(records.Heap), records.HeapLanes()
+	if p.keepsUEs = len(files) == len(names); p.keepsUEs {
 		p.recordMemory, p.seatMemory, p.outboxMemory = files[0], files[1], files[2]
+		for lane, file := range files[3:] {
+			p.laneMemories[lane] = file
+		}
 	} else if len(files) > 0 {
 		records.New(files[0]) // or a later process would go on from what this one has outdated
 	}

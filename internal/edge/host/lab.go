@@ -15,8 +15,8 @@ type Lab interface {
 	Bound(netip.AddrPort) netip.AddrPort
 	// Shape puts the lab's links below the node's own socket, with a priority queue of their own.
 	Shape(*udp.Conn) (Socket, error)
-	// Watch is given the proxy and the records each time that the process begins to serve, and N3, on which it may send within a turn.
-	Watch(*proxy.Proxy, *records.Store, udp.Sender)
+	// Watch is given each lane's proxy and records each time that the process begins to serve, and N3, on which it may send within a turn.
+	Watch(records.Lane, *proxy.Proxy, *records.Store, udp.Sender)
 	// Cut reports whether a member of a pair is to hear nobody, and be heard by nobody. Any goroutine may call it.
 	Cut() bool
 }
@@ -32,7 +32,7 @@ type Socket interface {
 // noLab leaves an edge as it is.
 type noLab struct{}
 
-func (noLab) Bound(a netip.AddrPort) netip.AddrPort          { return a }
-func (noLab) Shape(conn *udp.Conn) (Socket, error)           { return conn, nil }
-func (noLab) Watch(*proxy.Proxy, *records.Store, udp.Sender) {}
-func (noLab) Cut() bool                                      { return false }
+func (noLab) Bound(a netip.AddrPort) netip.AddrPort                        { return a }
+func (noLab) Shape(conn *udp.Conn) (Socket, error)                         { return conn, nil }
+func (noLab) Watch(records.Lane, *proxy.Proxy, *records.Store, udp.Sender) {}
+func (noLab) Cut() bool                                                    { return false }

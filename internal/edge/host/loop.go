@@ -41,7 +41,8 @@ const (
 // loop owns the Edge for one term, and is its edge.Output.
 type loop struct {
 	*process
-	edge    *edge.Edge
+	edge    *edge.Lanes
+	crew    *crew
 	records *records.Store
 	n3      *udp.Outbox
 	courier *udp.Courier
@@ -106,7 +107,8 @@ func (l *loop) turn(limit mono.Time) {
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
 	now = l.readCore(fromCore)
-	now = l.readN3(now)
+	l.figures.shed += l.edge.Carry(l.readN3(now))
+	now = mono.Now()
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
@@ -122,7 +124,7 @@ func (l *loop) turn(limit mono.Time) {
 
 func (l *loop) press(now mono.Time) {
 	l.pressure.prolong(now)
-	l.edge.Proxy().Pressed(now)
+	l.edge.Pressed(now)
 }
 
 // send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls
@@ -132,7 +134,7 @@ func (l *loop) send() {
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
 	l.core.Flush() // the lab's may have more to say
 	toGNBs := l.endN2(mono.Now())
-	l.edge.Proxy().KeepChanges()
+	l.edge.KeepChanges()
 	if l.gate != nil {
 		l.feed.Fill(&l.frame.Frame, l.records, l.gate.demand())
 	} else {
@@ -178,10 +180,10 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 }
 
 func (l *loop) signalPiece(now mono.Time, room int) {
-	l.edge.Proxy().Yield(room == 0)
-	l.edge.Proxy().HoldRequests(l.waited >= holdRequestsAfter)
+	l.edge.Yield(room == 0)
+	l.edge.HoldRequests(l.waited >= holdRequestsAfter)
 	if l.takesN2() {
-		if room = l.front.Deliver(now, room); l.waited >= wakingWaitsAfter {
+		if room = l.front.Deliver(now, room*l.edge.Width()) / l.edge.Width(); l.waited >= wakingWaitsAfter {
 			room /= wakingShare
 		}
 		l.edge.TakeOpenings(now, room/openingCost)
@@ -198,14 +200,14 @@ func (l *loop) takesN2() bool { return !l.stopping }
 func (l *loop) readCore(part []udp.Datagram) mono.Time {
 	now := l.readPriority()
 	if len(part) == 0 {
-		l.edge.Proxy().ReadUpTo(now, nil)
+		l.edge.ReadUpTo(now, nil)
 	}
 	for in, began := &l.fromCore, now; len(part) > 0; {
 		in.age(now, part)
 		until := began.Add(visitFor(part))
 		l.waited = max(l.waited, part[0].Waited)
-		l.figures.shed += l.edge.FromCore(now, part, l.pressure.patience(now))
-		l.edge.Proxy().ReadUpTo(now, part)
+		l.edge.FromCore(now, part, l.pressure.patience(now))
+		l.edge.ReadUpTo(now, part)
 		now, part = mono.Now(), nil
 		if len(in.unread) > 0 && l.lastTurn || (len(in.unread) > 0 || in.wasFull) && now < until {
 			part = in.Read(0, 0)
@@ -219,7 +221,7 @@ func (l *loop) readPriority() (now mono.Time) {
 	for more := true; more; {
 		batch := l.core.ReadPriority()
 		now = mono.Now()
-		l.edge.Proxy().ReceivePriority(now, batch)
+		l.edge.ReceivePriority(now, batch)
 		more = len(batch) >= fullBatch && now.Sub(l.turnedAt) < packetsFor
 	}
 	return now
@@ -238,7 +240,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 			l.n3Overflows = count
 			l.edge.N3Overflowed()
 		}
-		l.figures.shed += l.edge.FromGNBs(now, part, l.pressure.patience(now))
+		l.edge.FromGNBs(now, part, l.pressure.patience(now))
 		now = mono.Now()
 		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < visitFor(part)
 	}
@@ -260,11 +262,6 @@ func (l *loop) N3(to netip.AddrPort, datagram []byte) {
 		l.frame.Deliveries = proxy.AppendDelivery(l.frame.Deliveries, label)
 	}
 }
-
-// n3Sender is the loop's N3, for the lab.
-type n3Sender struct{ *loop }
-
-func (s n3Sender) Send(to netip.AddrPort, datagram []byte) { s.N3(to, datagram) }
 
 // markOf asks routers to expedite the voice flow (TS 23.501 5.8.2.7). It goes by the flow, since the data network can mark any packet.
 func (p *process) markOf(datagram []byte) udp.Mark {

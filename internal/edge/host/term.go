@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"runtime"
 	"time"
 
 	"baton/internal/base/mono"
@@ -32,7 +33,11 @@ const (
 func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
 	began := mono.Now()
 	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
-	l.edge, err = edge.New(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l)
+	processors := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1) // the last sends what they have made
+	l.crew = newCrew(min(processors, records.Lanes) - 1)
+	defer l.crew.dismiss()
+	l.edge, err = edge.NewLanes(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l,
+		edge.LanesConfig{Crew: l.crew, Processors: processors, UEsPerLane: uesPerLane})
 	if err != nil {
 		return err
 	}
@@ -46,7 +51,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
 	l.fromCore.socket, l.fromGNBs.socket = p.core, l.n3
-	p.lab.Watch(l.edge.Proxy(), store, n3Sender{l})
+	l.edge.EachLane(func(lane records.Lane, of *proxy.Proxy, n3 udp.Sender) { p.lab.Watch(lane, of, store.Lane(lane), n3) })
 	tookOver := g != nil && g.tookOver
 	if !tookOver { // a mirror's own list is of some earlier time
 		l.edge.RecallNames(p.lastNames)
@@ -95,7 +100,7 @@ func (l *loop) end(cause error) error {
 	}
 	retired := l.topology.EdgeOf(l.self) == nil
 	l.parting = l.closeN2(l.keepsUEs && !errors.Is(cause, ErrForGood) && !retired)
-	l.leavesRecords = l.edge.Status().Registered > 0 && !retired || !l.edge.Proxy().Saved() || l.parting.Awaited
+	l.leavesRecords = l.edge.Status().Registered > 0 && !retired || !l.edge.Saved() || l.parting.Awaited
 	return nil
 }
 
@@ -105,7 +110,7 @@ func (l *loop) deposed() bool { return l.gate != nil && l.gate.isOver() }
 // turnUntil takes turns for so long, or until done.
 func (l *loop) turnUntil(patience time.Duration, done func() bool) {
 	for giveUp := mono.Now().Add(patience); !l.deposed() && !done() && mono.Now() < giveUp; {
-		for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.deposed() && (!l.stopping || !l.edge.Proxy().SavedOf(false)); {
+		for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.deposed() && (!l.stopping || !l.edge.SavedOf(false)); {
 			l.turn(end)
 		}
 	}
@@ -113,12 +118,11 @@ func (l *loop) turnUntil(patience time.Duration, done func() bool) {
 
 // save hands in the last counts. Calls go on until all other UEs' are saved, and so are silent for only one round trip to the core's log.
 func (l *loop) save() {
-	proxy := l.edge.Proxy()
-	l.turnUntil(leaversPatience, func() bool { return proxy.SavedOf(true) })
+	l.turnUntil(leaversPatience, func() bool { return l.edge.SavedOf(true) })
 	l.stopping = true
-	l.turnUntil(othersPatience, func() bool { return proxy.Stop(mono.Now(), false) })
-	l.turnUntil(savePatience, func() bool { return proxy.Stop(mono.Now(), true) })
-	if !proxy.SavedOf(false) && !l.deposed() {
+	l.turnUntil(othersPatience, func() bool { return l.edge.Stop(mono.Now(), false) })
+	l.turnUntil(savePatience, func() bool { return l.edge.Stop(mono.Now(), true) })
+	if !l.edge.SavedOf(false) && !l.deposed() {
 		l.Log.Warn("its last counts were not saved, so some bytes may not be billed")
 	}
 }

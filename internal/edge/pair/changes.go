@@ -11,7 +11,7 @@ import (
 // Nearly all of the stream is calls' counters, in which a few words rise a little with each frame. So a record that was sent lately
 // goes as its words' differences from that version, which the mirror has.
 //
-//	kind, id, form, and then nothing, or the record, or its length, a bit for each word, and a varint for each bit that is set
+//	lane, kind, id, form, and then nothing, or the record, or its length, a bit for each word, and a varint for each bit that is set
 const (
 	deleted uint8 = iota
 	whole
@@ -26,6 +26,7 @@ const (
 )
 
 type key struct {
+	lane records.Lane
 	kind records.Kind
 	id   uint64
 }
@@ -35,8 +36,8 @@ type encoder struct{ recent, older map[key]*[]byte }
 // append codes some changes. A record that it has not lately seen is remembered only if it may change again soon.
 func (e *encoder) append(b []byte, changes records.Changes, lively bool) []byte {
 	for c := range changes.All() {
-		k := key{c.Kind, c.ID}
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(c.Kind)), c.ID)
+		k := key{c.Lane, c.Kind, c.ID}
+		b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(c.Lane)), uint64(c.Kind)), c.ID)
 		var last *[]byte
 		recurs := c.Kind != records.Journal && c.Kind != records.Checkpoint // a page is new, and a checkpoint's words shift
 		if recurs {
@@ -114,15 +115,17 @@ func appendDifferences(b, last, record []byte) []byte {
 type decoder struct{ record, bits []byte }
 
 // apply puts what an encoder has written in a store, and fails c if that is malformed.
-func (d *decoder) apply(s *records.Store, c *wire.Codec) {
+func (d *decoder) apply(front *records.Store, c *wire.Codec) {
 	for c.More() {
 		var change records.Change
 		var form uint8
+		wire.Int(c, &change.Lane)
 		wire.Int(c, &change.Kind)
 		wire.Int(c, &change.ID)
 		wire.Int(c, &form)
+		s := front.Lane(change.Lane)
 		switch {
-		case !change.Valid() || form > differences:
+		case s == nil || !change.Valid() || form > differences:
 			c.Fail()
 		case form == whole:
 			c.Bytes(&change.Record)

@@ -46,12 +46,12 @@ func (s *seat) Code(c *wire.Codec) {
 }
 
 // Open opens a member's records, and wipes them unless its seat says that they may be of use.
-func Open(seatMemory, recordMemory records.Memory) *records.Store {
+func Open(seatMemory, recordMemory records.Memory, lanes ...records.Memory) *records.Store {
 	var s seat
 	if wire.Decode(records.Open(seatMemory).Get(records.Origin, 0), &s) != nil || !s.serves && s.terms.id == 0 {
-		return records.New(recordMemory)
+		return records.New(recordMemory, lanes...)
 	}
-	return records.Open(recordMemory)
+	return records.Open(recordMemory, lanes...)
 }
 
 // open takes the last process's seat, unless the records that it speaks of have been wiped.

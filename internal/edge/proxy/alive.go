@@ -49,6 +49,9 @@ func (p *Proxy) noteLateArrival(u *ue) {
 
 // sayAlive tells each shard of the core, and returns when to call it again. What waited in a queue would make a stop seem longer, so it leaves that out.
 func (p *Proxy) sayAlive() mono.Time {
+	if p.lane != 0 && !p.HasPhones() {
+		return mono.Never
+	}
 	u := &p.uptime
 	if due := u.beatAt.Add(peer.EdgeAliveEvery); u.beatAt != 0 && p.now < due {
 		return due
@@ -64,7 +67,7 @@ func (p *Proxy) sayAlive() mono.Time {
 	u.beats++
 	for i := range p.topology.Core(p.core).Shards {
 		shard := p.core.Shard(i)
-		if !p.topology.AtLevel(level.V6) || p.topology.Gone(shard) {
+		if p.lane != 0 || !p.topology.AtLevel(level.V6) || p.topology.Gone(shard) {
 			continue
 		}
 		if to := p.mesh.Pick(p.now, shard, u.beats%p.topology.Replicas(shard)); p.mesh.Usable(p.now, to) && p.mesh.Backlog(to, mesh.Bulk) == 0 {

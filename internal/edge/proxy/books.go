@@ -23,10 +23,11 @@ import (
 
 // A label has what it takes to undo a count. That of a datagram which is no UE's delivery has only its turn.
 //
-//	bytes(24) flags(8) the UE's serial number(32) | the sender's address(32) the turn(32)
+//	bytes(24) lane(4) flags(4) the UE's serial number(32) | the sender's address(32) the turn(32)
 const (
 	unpaidLabel, voiceLabel = 1 << 32, 1 << 33
 	bytesShift, fromShift   = 40, 32
+	laneShift, laneLabel    = 36, 0xf << 36
 	// deliveryBytes is a label without its turn.
 	deliveryBytes = 12
 )
@@ -34,7 +35,7 @@ const (
 // deliverCounted gives Deliver a packet that a phone has counted.
 func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) {
 	u := p.ues[i].id
-	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | u.serial(), uint64(ip.Source()) << fromShift}
+	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | uint64(p.lane)<<laneShift | u.serial(), uint64(ip.Source()) << fromShift}
 	network, paid := p.beam.Delivery(ip)
 	if !paid {
 		p.delivering[0] |= unpaidLabel
@@ -101,9 +102,9 @@ func NoteUnsentTurns(s *records.Store) {
 }
 
 // noteUnsent has a packet's count taken back when its UE is restored.
-func noteUnsent(s *records.Store, label udp.Label) {
-	serial := uint64(uint32(label[0]))
-	if s.Get(records.Checkpoint, serial) != nil {
+func noteUnsent(front *records.Store, label udp.Label) {
+	s, serial := front.Lane(records.Lane(label[0]&laneLabel>>laneShift)), uint64(uint32(label[0]))
+	if s != nil && s.Get(records.Checkpoint, serial) != nil {
 		packet := phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0}
 		u := append(unsentOf(s, serial), packet)
 		s.Put(records.Unsent, serial, wire.Append(nil, &u))

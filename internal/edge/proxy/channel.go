@@ -202,7 +202,11 @@ func (p *Proxy) takesMessages(edge session.NodeID) bool {
 // TakesRequests reports whether an edge may be asked for a handover. One that is far behind would spend its time on those that have been given up.
 func (p *Proxy) TakesRequests(edge session.NodeID) bool {
 	n := p.neighbour(edge)
-	isFarBehind := len(n.unanswered) >= shortQueue && p.waited(n) >= preparePatience/2
+	many := shortQueue
+	if p.lane != 0 { // each has a channel of its own
+		many /= records.Lanes
+	}
+	isFarBehind := len(n.unanswered) >= many && p.waited(n) >= preparePatience/2
 	return p.takesMessages(edge) && !isFarBehind
 }
 

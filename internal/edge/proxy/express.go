@@ -1,12 +1,10 @@
 package proxy
 
 import (
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
-	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
 )
 
@@ -17,7 +15,7 @@ import (
 // express sends a message in frames, and reports whether it fits one.
 func (p *Proxy) express(to session.NodeID, m message) bool {
 	coded := messages.Append([]byte{formatHandover}, m)
-	if len(coded) > mesh.MaxFrame {
+	if len(coded) > maxFrame {
 		return false
 	}
 	for leg := range session.Leg(2) {
@@ -27,7 +25,7 @@ func (p *Proxy) express(to session.NodeID, m message) bool {
 }
 
 func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
-	copy(p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, len(coded)), coded)
+	p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, coded)
 }
 
 // sendLastState sends a frozen UE's state. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
@@ -91,11 +89,11 @@ func (p *Proxy) forwardDownlink(u *ue, body []byte) {
 	p.forward(u, m)
 }
 
-// expressed takes a frame, which it does not keep.
+// expressed takes a frame, which it may keep.
 func (p *Proxy) expressed(from session.NodeID, coded []byte) {
 	if p.topology.CoreOfEdge(from) == 0 {
 		p.figures[malformed]++
 		return
 	}
-	p.fromEdge(from, slices.Clone(coded))
+	p.fromEdge(from, coded)
 }

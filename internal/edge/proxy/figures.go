@@ -51,5 +51,7 @@ func (p *Proxy) Counters(byName map[string]uint64) {
 	for f, n := range p.figures {
 		byName[figureNames[f]] += n
 	}
-	p.mesh.Counters(byName)
+	if p.own != nil {
+		p.own.Counters(byName)
+	}
 }

@@ -42,7 +42,9 @@ func (p *Proxy) say(now mono.Time, edge session.NodeID, format byte, data []byte
 
 // AskForPlan has a node of the edge's core send the moves that are near, which come as Planned. It returns when to ask again.
 func (p *Proxy) AskForPlan(now mono.Time) (next mono.Time) {
-	p.mesh.Send(now, p.mesh.Pick(now, p.core.Shard(0), 0), mesh.Bulk, peer.EdgeMessage(&peer.AskCoverage{}))
+	if p.lane == 0 {
+		p.mesh.Send(now, p.mesh.Pick(now, p.core.Shard(0), 0), mesh.Bulk, peer.EdgeMessage(&peer.AskCoverage{}))
+	}
 	return now.Add(planEvery)
 }
 

@@ -12,6 +12,7 @@
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's successor goes on from, and restore.go how
 //	resumemoves.go  how it goes on with handovers
+//	lanes.go      how an edge's lanes share one mesh, by link.go
 //	books.go      how a packet and its count stay together through a kill
 //	journal.go    what is kept of each frame of a call
 //
@@ -23,6 +24,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -96,7 +98,10 @@ type Proxy struct {
 	self     session.NodeID
 	core     session.CoreID
 	topology *federation.Topology
-	mesh     *mesh.Mesh
+	mesh     Link
+	own      *mesh.Mesh       // nil in a lane
+	lane     records.Lane     // or zero
+	router   Router           // nil unless it is a front
 	gossip   *gossip.MeshPeer // nil until Gossip
 	beam     *phone.Beam
 	deliver  Deliver
@@ -105,6 +110,7 @@ type Proxy struct {
 	now      mono.Time
 
 	ues           []*ue // by the index of the phone
+	phones        int   // how many of those are not nil
 	serial        uint32
 	events        queue
 	chores        []func() // that a phone's event has called for, since that may not call the Beam
@@ -144,27 +150,33 @@ type Witness interface {
 
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
+	if cfg.Topology.CoreOfEdge(cfg.Credentials.Node) == 0 {
+		return nil, fmt.Errorf("%s is not an edge in service; check the federation file", cfg.Topology.NodeName(cfg.Credentials.Node))
+	}
+	p := blank(cfg, out, deliver)
+	m, err := mesh.New(cfg, out, handler{p})
+	if err != nil {
+		return nil, err
+	}
+	p.mesh, p.own = Link{p, m, new(sync.Mutex)}, m
+	m.SetReady(true)
+	return p, nil
+}
+
+// blank returns a Proxy with no mesh.
+func blank(cfg mesh.Config, out udp.Sender, deliver Deliver) *Proxy {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
 	p.closing = map[session.ID][]*ue{}
 	p.requests.bySession = map[session.ID]*request{}
 	p.dormants.bySession = map[session.ID]*list.Element{}
-	var err error
-	p.mesh, err = mesh.New(cfg, out, handler{p})
-	if err != nil {
-		return nil, err
-	}
 	p.self, p.topology = cfg.Credentials.Node, cfg.Topology
 	p.core = cfg.Topology.CoreOfEdge(p.self)
-	if p.core == 0 {
-		return nil, fmt.Errorf("%s is not an edge in service; check the federation file", cfg.Topology.NodeName(p.self))
-	}
 	p.entropy = session.NewRandom(cfg.Rand)
 	p.random = rand.New(p.entropy)
 	p.beam = phone.NewBeam(phone.Config{Topology: cfg.Topology, Rand: cfg.Rand, Flight: cfg.Flight, Texts: observer{p}}, out, observer{p})
 	p.beam.SetRelay(p.self, observer{p})
 	p.beam.WatchCore(p.core)
-	p.mesh.SetReady(true)
-	return p, nil
+	return p
 }
 
 // SetWitness must precede the first UE.
@@ -173,28 +185,30 @@ func (p *Proxy) SetWitness(w Witness) { p.witness = w }
 // SetTopology takes a new revision of the federation file.
 func (p *Proxy) SetTopology(t *federation.Topology) {
 	p.topology, p.warmAt = t, 0
-	p.mesh.SetTopology(t)
+	if p.own != nil {
+		p.own.SetTopology(t)
+	}
 	p.beam.SetTopology(t)
 }
 
 // Gossip has the edge pull the federation's signed documents from now on. See gossip.Config for fetched.
 func (p *Proxy) Gossip(s gossip.State, fetched func(signed.Document)) *gossip.Peer {
-	p.gossip = gossip.OnMesh(p.mesh, p.self, s, fetched)
+	p.gossip = gossip.OnMesh(p.own, p.self, s, fetched)
 	return p.gossip.Peer
 }
 
 // Mesh returns the edge's end of the mesh, for its status.
-func (p *Proxy) Mesh() *mesh.Mesh { return p.mesh }
+func (p *Proxy) Mesh() Link { return p.mesh }
 
 // Receive takes a datagram of the mesh or the radio. It changes d.Data, and does not keep it.
-func (p *Proxy) Receive(now mono.Time, d udp.Datagram) { p.receive(now, d, p.mesh.Receive) }
+func (p *Proxy) Receive(now mono.Time, d udp.Datagram) { p.receive(now, d, (*mesh.Mesh).Receive) }
 
-func (p *Proxy) receive(now mono.Time, d udp.Datagram, toMesh func(mono.Time, udp.Datagram)) {
+func (p *Proxy) receive(now mono.Time, d udp.Datagram, toMesh func(*mesh.Mesh, mono.Time, udp.Datagram)) {
 	p.now = now
 	switch {
 	case len(d.Data) == 0:
 	case d.Data[0]&udp.ProtocolMask == udp.ProtocolMesh:
-		toMesh(now, d)
+		toMesh(p.own, now, d)
 	default:
 		p.restoreReceivers(d.Data)
 		p.beam.ReceiveAfter(d.Waited, now, d.Data)
@@ -219,8 +233,8 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 		next = now
 	}
 	next = min(next, p.sayAlive(), p.tendChannels(), p.gossip.Flush(now))
-	if !p.meshApart {
-		next = min(next, p.mesh.Flush(now))
+	if p.own != nil && !p.meshApart {
+		next = min(next, p.own.Flush(now))
 	}
 	return min(next, restoreAt, p.timers.next(), p.warmAt, p.checkpointsDueAt(), p.inboxDueAt())
 }
@@ -229,7 +243,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 // a new reading of the clock. The mesh times its links by that, and would otherwise take the length of a busy turn for a queue on them.
 func (p *Proxy) FlushMesh(now mono.Time) (next mono.Time) {
 	p.meshApart = true
-	return p.mesh.Flush(now)
+	return p.own.Flush(now)
 }
 
 func (p *Proxy) later(chore func()) { p.chores = append(p.chores, chore) }
@@ -288,6 +302,7 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 	u := &ue{id: UE(serial)<<indexBits | UE(i), phase: ph}
 	p.ues = append(p.ues, make([]*ue, max(int(i)+1-len(p.ues), 0))...)
 	p.ues[i] = u
+	p.phones++
 	return u
 }
 
@@ -302,6 +317,7 @@ func (p *Proxy) remove(u *ue) {
 	u.journalFrom = noReader
 	p.beam.Remove(u.id.index())
 	p.ues[u.id.index()] = nil
+	p.phones--
 }
 
 // find returns a UE that has not been removed, or nil.
@@ -393,11 +409,15 @@ func (p *Proxy) Discard(id UE, which session.Networks) {
 // handler is the Proxy as a mesh.Handler.
 type handler struct{ *Proxy }
 
-func (p handler) Frame(_ mono.Time, from session.NodeID, coded []byte) { p.expressed(from, coded) }
+func (p handler) Frame(_ mono.Time, from session.NodeID, coded []byte) {
+	if !p.route(Arrival{from, coded, true}) {
+		p.expressed(from, slices.Clone(coded))
+	}
+}
 
 func (p handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	switch {
-	case p.gossip.Takes(now, from, msg):
+	case p.gossip.Takes(now, from, msg), p.route(Arrival{from: from, bytes: msg}):
 	case p.topology.CoreOfEdge(from) == 0:
 		p.fromHome(from, msg)
 	default:

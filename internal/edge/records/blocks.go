@@ -31,10 +31,8 @@ func (h *Heap) Grow() bool {
 // offset is a place in the memory.
 type offset uint32
 
-// The memory begins with a few words. The log's end is in one of two, by the last bit of the turn, so that one store commits both.
-const formatAt, turnAt, endsAt, firstAt, clockAt, firstBlockAt offset = 0, 8, 16, 32, 40, 64
-
-func endAt(turn uint64) offset { return endsAt + 8*offset(turn&1) }
+// The memory begins with a few words. lanes.go says how those commit a turn.
+const formatAt, turnAt, endsAt, firstAt, clockAt, marksAt, firstBlockAt offset = 0, 8, 16, 32, 40, 48, 64
 
 // A run of blocks follows, up to a class of zero. A block has 2^class bytes for ever, so the next process can walk them.
 //
@@ -123,9 +121,6 @@ func (b *blocks) wipe() {
 	}
 	clear(b.bytes)
 }
-
-// Spilled reports whether the Memory has been too small. The Store goes on, but the next process will find nothing.
-func (b *blocks) Spilled() bool { return b.spilled }
 
 // erase frees a block, and wipes the keys that it may have had.
 func (b *blocks) erase(block offset) {

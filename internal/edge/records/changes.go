@@ -7,10 +7,12 @@ import (
 )
 
 // Changes is a list of puts and deletions, as the log has them. It is how the loop hands a turn to another goroutine, for the mirror.
+// An entry of no kind says whose lane the next ones are. The first are the front's.
 type Changes []byte
 
 // Change is one of those.
 type Change struct {
+	Lane    Lane
 	Kind    Kind
 	ID      uint64
 	Record  []byte
@@ -20,9 +22,11 @@ type Change struct {
 // All lists them in order.
 func (c Changes) All() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		for len(c) > 0 {
+		for lane := Lane(0); len(c) > 0; {
 			h := headOf(binary.NativeEndian.Uint64(c))
-			if !yield(Change{h.kind, binary.NativeEndian.Uint64(c[idAt:]), c[entryHeader:][:h.length], h.deletes}) {
+			if id := binary.NativeEndian.Uint64(c[idAt:]); h.kind == 0 {
+				lane = Lane(id)
+			} else if !yield(Change{lane, h.kind, id, c[entryHeader:][:h.length], h.deletes}) {
 				return
 			}
 			c = c[h.entryBytes():]
@@ -30,8 +34,22 @@ func (c Changes) All() iter.Seq[Change] {
 	}
 }
 
-// AppendTurn appends what this turn has changed. They lie side by side, so it is a copy or two.
+func (c Changes) inLane(l Lane) Changes {
+	return binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(c, 0), uint64(l))
+}
+
+// AppendTurn appends what this turn has changed, also in the Store's lanes.
 func (s *Store) AppendTurn(c Changes) Changes {
+	for lane, each := range s.all {
+		if len(each.changes) > 0 {
+			c = each.appendOwn(c.inLane(Lane(lane)))
+		}
+	}
+	return c
+}
+
+// appendOwn is a copy or two, since the changes lie side by side.
+func (s *Store) appendOwn(c Changes) Changes {
 	for i := 0; i < len(s.changes); {
 		first := s.changes[i].entry
 		end := first
@@ -47,14 +65,24 @@ func (s *Store) AppendTurn(c Changes) Changes {
 //
 // It gives each record that was there from start to end once. The turns' own changes give the others.
 type Walk struct {
+	lane Lane
 	next Kind
 	keys []uint64 // that are left of the kind before that
 }
 
 // Append appends about so many bytes of records, and reports whether any are left.
 func (w *Walk) Append(c Changes, s *Store, bytes int) (_ Changes, more bool) {
+	for end := len(c) + bytes; int(w.lane) < len(s.all); *w = (Walk{lane: w.lane + 1}) {
+		if c, more = w.appendOf(c.inLane(w.lane), s.all[w.lane], end); more {
+			return c, true
+		}
+	}
+	return c, false
+}
+
+func (w *Walk) appendOf(c Changes, s *Store, end int) (_ Changes, more bool) {
 	s.catchUp()
-	for end := len(c) + bytes; len(c) < end; w.keys = w.keys[1:] {
+	for ; len(c) < end; w.keys = w.keys[1:] {
 		for ; len(w.keys) == 0; w.next++ {
 			if w.next == kinds {
 				return c, false

@@ -33,7 +33,7 @@ func (c Clock) Code(codec *wire.Codec, t *mono.Time) {
 }
 
 // Clock returns the one for these records. It does not change while the edge serves.
-func (s *Store) Clock() Clock { return Clock(s.word(clockAt)) }
+func (s *Store) Clock() Clock { return Clock(s.front.word(clockAt)) }
 
 // SetClock is for a mirror, which learns it from the active member.
 func (s *Store) SetClock(c Clock) { s.publish(clockAt, uint64(c)) }

@@ -1,41 +1,54 @@
 package records
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // formatWord is unlike the first word of any earlier layout.
 const formatWord = 0xba70<<48 | Format<<8
 
-// Open takes over a Memory, with the last turn that an earlier process has committed there. It wipes one that it cannot read.
-func Open(m Memory) *Store {
-	s := new(Store)
-	s.open(m)
+// Open takes over a Memory and those of any lanes, with the last turn that an earlier process has committed there.
+// It wipes them all if it cannot read one.
+func Open(m Memory, lanes ...Memory) *Store {
+	s := newGroup(m, lanes)
+	s.open()
 	return s
 }
 
-// New wipes a Memory, and keeps records there.
-func New(m Memory) *Store {
-	s := &Store{blocks: blocks{memory: m, bytes: m.Bytes()}}
+// New wipes them, and keeps records there.
+func New(m Memory, lanes ...Memory) *Store {
+	s := newGroup(m, lanes)
 	s.Clear()
 	return s
 }
 
 // open may itself be cut off at any instruction.
-func (s *Store) open(m Memory) {
-	s.memory, s.bytes = m, m.Bytes()
-	if len(s.bytes) < int(firstBlockAt) || s.word(formatAt) != formatWord || !s.replay(s.walk()) {
-		s.Clear()
+func (s *Store) open() {
+	for _, each := range s.all {
+		if len(each.bytes) < int(firstBlockAt) || each.word(formatAt) != formatWord || !each.replay(each.walk()) {
+			s.Clear()
+			return
+		}
 	}
 }
 
 // Clear removes every record at once, for a member that is to become a mirror. The turns are counted anew.
 func (s *Store) Clear() {
-	s.wipe()
-	*s = Store{blocks: blocks{memory: s.memory, bytes: s.bytes, top: firstBlockAt, spilled: s.spilled, beforePublish: s.beforePublish}}
-	s.reach(firstBlockAt)
-	s.beginSegment(segmentClass)
-	s.setWord(firstAt, uint64(s.log.segments[0].block))
-	s.setWord(endAt(0), uint64(s.log.end))
-	s.publish(formatAt, formatWord)
+	for _, each := range s.all {
+		each.wipe()
+		*each = Store{
+			blocks: blocks{memory: each.memory, bytes: each.bytes, top: firstBlockAt, spilled: each.spilled, beforePublish: each.beforePublish},
+			front:  s, all: each.all,
+		}
+		each.reach(firstBlockAt)
+		each.beginSegment(segmentClass)
+		each.setWord(firstAt, uint64(each.log.segments[0].block))
+		each.setWord(endAt(0), uint64(each.log.end))
+	}
+	for _, each := range slices.Backward(s.all) { // the front's vouches for the others
+		each.publish(formatAt, formatWord)
+	}
 }
 
 // walk indexes the blocks that hold records, and returns the segments.
@@ -69,7 +82,8 @@ func (s *Store) replay(segments []offset) bool {
 	for _, block := range segments {
 		unchained[uint64(block)] = true
 	}
-	l, end := &s.log, s.word(endAt(s.word(turnAt)))
+	s.findMark()
+	l, end := &s.log, s.word(endAt(s.mark))
 	for next := s.word(firstAt); len(l.segments) == 0 || uint64(l.end) != end; next = s.word(offset(next) + nextAt) {
 		if !unchained[next] {
 			return false

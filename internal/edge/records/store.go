@@ -9,6 +9,7 @@
 //	log.go     where each change is written first
 //	blocks.go  where a record goes if it outlasts the log
 //	changes.go  what a mirror is sent
+//	lanes.go   several memories, and one commit
 //	open.go    what the next process makes of both
 //
 // A Store is pure, and for one goroutine.
@@ -30,6 +31,9 @@ const MostBytes = 1<<mostClass - blockHeader - entryHeader
 // Store is made by Open.
 type Store struct {
 	blocks
+	front *Store   // which may be itself
+	all   []*Store // of a front: itself and its lanes
+	mark  int      // the one that has its last commit
 	log   log
 	index [kinds]table.Table[uint64, place] // by one more than the id
 
@@ -132,17 +136,24 @@ func (s *Store) Skim(k Kind) iter.Seq2[uint64, []byte] {
 }
 
 // Turn returns the number of the turn that the next Commit ends. The first is 1, and the next process goes on counting.
-func (s *Store) Turn() uint64 { return s.word(turnAt) + 1 }
+func (s *Store) Turn() uint64 { return s.front.word(turnAt) + 1 }
 
-// Commit ends a turn.
+// Index does most of the work of the next Commit. A lane can do that on its own goroutine.
+func (s *Store) Index() { s.catchUp() }
+
+// Commit ends a turn, also of the Store's lanes.
 func (s *Store) Commit() {
-	s.catchUp()
 	turn := s.Turn()
-	s.setWord(endAt(turn), uint64(s.log.end))
+	for _, each := range s.all {
+		each.catchUp()
+		each.prepare(turn)
+	}
 	s.publish(turnAt, turn)
-	s.changes, s.indexed = s.changes[:0], 0
-	s.bury()
-	s.trimLog()
+	for _, each := range s.all {
+		each.changes, each.indexed = each.changes[:0], 0
+		each.bury()
+		each.trimLog()
+	}
 }
 
 func (s *Store) bury() {

@@ -60,7 +60,8 @@ func TestAKillAtAnyInstructionLeavesTheLastCommittedTurn(t *testing.T) {
 		var left []byte
 		committed, settled := contents{}, 0
 		for range 5 {
-			m, s := Heap(slices.Clone(left)), new(Store)
+			m := Heap(slices.Clone(left))
+			s := newGroup(&m, nil)
 			want, next, published := maps.Clone(committed), committed, slices.Clone(left)
 			var last offset
 			s.beforePublish = func(at offset) {
@@ -86,7 +87,7 @@ func TestAKillAtAnyInstructionLeavesTheLastCommittedTurn(t *testing.T) {
 				}
 				published, last = append(torn[:0], m...), at
 			}
-			s.open(&m)
+			s.open()
 			for range logTurns + dice.IntN(logTurns) {
 				changeSome(dice, s, want)
 				if dice.IntN(4) == 0 && !maps.Equal(contentsOf(s), want) {

@@ -34,7 +34,7 @@ var counterHelp = map[string]string{
 	"voice_frames_resent":     "Voice packets that a gateway sent again because an anchor replica had failed.",
 
 	"edge_packets_late": "Uplink packets that waited over 10 ms to be read. If this keeps rising, the edge is short of processor time.",
-	"edge_packets_shed": "Packets dropped because the edge was overloaded. Give its core another edge.",
+	"edge_packets_shed": "Packets dropped because the edge was overloaded. Give it more processors, or its core another edge.",
 	"edge_busy_notices": "Times that the edge asked another to hold back its idle UEs.",
 
 	"roamers_admitted": "Registrations of partners' subscribers that succeeded.",

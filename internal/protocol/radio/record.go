@@ -137,6 +137,12 @@ func (r *Reader) Next() bool {
 	return true
 }
 
+// Head returns the part of the datagram before its records.
+func (r *Reader) Head() []byte { return r.datagram[:] }
+
+// Bytes returns the whole record. It is as good in any datagram that has the same head.
+func (r *Record) Bytes() []byte { return r.bytes }
+
 // Sheddable reports whether the record is a packet, and not a signal or a note. It need not be opened.
 func (r *Record) Sheddable() bool { return r.Kind >= KindPacket && r.bytes[2]&noteBit == 0 }
 

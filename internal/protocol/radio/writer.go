@@ -3,6 +3,7 @@ package radio
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"net/netip"
 
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
@@ -27,6 +28,7 @@ type Writer struct {
 	index   map[session.Endpoint]int
 	last    int
 	scratch scratch
+	reader  Reader
 	message []byte
 	class   byte // the second byte of the datagram for the next record
 }
@@ -77,6 +79,20 @@ func (w *Writer) Packet(p Path, c Cipher, h Header, origin *frame.Origin, packet
 // Frame is Packet for a frame's origin and packet, which it seals from where they lie.
 func (w *Writer) Frame(p Path, c PacketCipher, h *Header, f *frame.Frame) {
 	w.seal(p, c, kindOfPacket(h.Kind, &f.Packet), h, f.Body(w.message))
+}
+
+// Rebundle queues the records of a datagram that another Writer has made, with the same stream and Level.
+func (w *Writer) Rebundle(to netip.AddrPort, datagram []byte) {
+	r := &w.reader
+	if !r.Reset(datagram) {
+		return
+	}
+	p := Path{session.EndpointOf(to), r.Node}
+	for w.class = datagram[1]; r.Next(); {
+		_, record := w.reserve(p, 0, len(r.bytes))
+		copy(record, r.bytes)
+	}
+	w.class = byte(udp.MarkNone)
 }
 
 func kindOfPacket(kind Kind, packet *frame.Packet) byte {

@@ -29,6 +29,7 @@ type Machine struct {
 	id             session.NodeID
 	ahead          time.Duration
 	memory, seat   records.Heap
+	lanes          []records.Memory
 	outbox         []Output // whose packets have not left
 	cuts, pauses   int
 	deaf, coreless int
@@ -85,7 +86,10 @@ func (m *Machine) Start() {
 		return
 	}
 	t := shared()
-	m.Store = pair.Open(&m.seat, &m.memory)
+	if m.lanes == nil {
+		m.lanes = records.HeapLanes()
+	}
+	m.Store = pair.Open(&m.seat, &m.memory, m.lanes...)
 	member, err := pair.New(m.Now(), pair.Config{
 		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Date: time.Unix(0, int64(m.pair.world.Now())),
 		Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
@@ -112,7 +116,7 @@ func (m *Machine) Kill(startAfter time.Duration) {
 func (m *Machine) Die(startAfter time.Duration) {
 	m.Kill(startAfter)
 	m.pair.log("%v loses its memory", m)
-	m.memory, m.seat, m.outbox = nil, nil, nil
+	m.memory, m.seat, m.lanes, m.outbox = nil, nil, nil, nil
 }
 
 // Pause stops it for a while. What comes for its own socket meanwhile waits.

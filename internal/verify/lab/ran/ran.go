@@ -136,7 +136,7 @@ func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
 	settings := r.Topology.EdgeOf(edge.Node())
 	listed := settings.GNBs[place]
 	c := &cell{ran: r, core: edge.Core, edge: settings.N3, cutSince: mono.Never, packets: make([]packetStamp, r.Plan.Crowds[r.Crowd].Phones)}
-	c.notes.next = map[mono.Time]uint64{}
+	c.notes.next = map[laneLife]uint64{}
 	c.uplink, c.downlink = links.NewAir(r.Topology, edge.Node(), r.Plan.Crowds[r.Crowd].Gateway.Shard(0).Node(0), r.Plan.Seed)
 	g, stamp := r.network.NewGNB(listed.ID, listed.Address, c), c.stamp
 	g.Forwards, g.VoiceAtOnce, g.Air = true, true, c

@@ -33,7 +33,8 @@ const noteMark = 0
 type note struct {
 	// A life is when a member began to serve. The sender's is later than the note's own if it repeats that.
 	life, sender mono.Time
-	serial       uint64 // counts those of that life to one crowd
+	lane         records.Lane
+	serial       uint64 // counts those of that life and lane to one crowd
 	imsi         session.IMSI
 	phone.Event
 }
@@ -42,6 +43,7 @@ type note struct {
 func (n *note) Code(c *wire.Codec) {
 	wire.Int(c, &n.life)
 	wire.Int(c, &n.sender)
+	wire.Int(c, &n.lane)
 	wire.Int(c, &n.serial)
 	c.Fixed(n.imsi[:])
 	wire.Int(c, &n.Kind)
@@ -65,7 +67,14 @@ type Witness struct {
 	Member   session.NodeID
 	RigFile  string
 
-	rig      *rig.Rig
+	rig   *rig.Rig
+	lanes []*laneWitness
+}
+
+// laneWitness is its part for one lane, whose goroutine calls it.
+type laneWitness struct {
+	*Witness
+	lane     records.Lane
 	proxy    *proxy.Proxy
 	n3       udp.Sender
 	store    *records.Store
@@ -121,15 +130,21 @@ type witnessSocket struct {
 
 func (s witnessSocket) Flush() {
 	s.Socket.Flush()
-	if w := s.witness; len(w.nameless) > 0 {
+	for _, w := range s.witness.lanes {
 		w.nameless = slices.DeleteFunc(w.nameless, w.settle)
 	}
 }
 
 // Watch implements host.Lab.
-func (w *Witness) Watch(p *proxy.Proxy, store *records.Store, n3 udp.Sender) {
-	w.proxy, w.store, w.n3, w.life, w.serials = p, store, n3, mono.Now(), make([]uint64, len(w.Plan.Crowds))
-	w.stamps, w.nameless, w.kept = nil, nil, nil
+func (w *Witness) Watch(lane records.Lane, p *proxy.Proxy, store *records.Store, n3 udp.Sender) {
+	part := &laneWitness{Witness: w, lane: lane, proxy: p, store: store, n3: n3, life: mono.Now(), serials: make([]uint64, len(w.Plan.Crowds))}
+	w.lanes = append(w.lanes[:lane-1], part)
+	part.repeatNotes()
+	p.SetWitness(part)
+}
+
+func (w *laneWitness) repeatNotes() {
+	store := w.store
 	for id, coded := range store.All(records.LabNote) {
 		var n note
 		if wire.Decode(coded, &n) == nil {
@@ -139,21 +154,20 @@ func (w *Witness) Watch(p *proxy.Proxy, store *records.Store, n3 udp.Sender) {
 		}
 		w.kept, w.lastKept = append(w.kept, keptNote{id, store.Turn(), w.life}), id
 	}
-	p.SetWitness(w)
 }
 
 // Cut implements host.Lab.
 func (w *Witness) Cut() bool { return w.rig.Struck(history.CutEdge) }
 
 // Event implements proxy.Witness.
-func (w *Witness) Event(_ mono.Time, u proxy.UE, e phone.Event) {
+func (w *laneWitness) Event(_ mono.Time, u proxy.UE, e phone.Event) {
 	if !w.settle(unsent{u, e}) && e.Kind != phone.Refused {
 		w.nameless = append(w.nameless, unsent{u, e})
 	}
 }
 
 // Packet implements proxy.Witness.
-func (w *Witness) Packet(_ mono.Time, u proxy.UE, from phone.Stamp, carried session.Epoch, _ []byte) {
+func (w *laneWitness) Packet(_ mono.Time, u proxy.UE, from phone.Stamp, carried session.Epoch, _ []byte) {
 	for len(w.stamps) <= u.Slot() {
 		w.stamps = append(w.stamps, stamped{})
 	}
@@ -164,14 +178,14 @@ func (w *Witness) Packet(_ mono.Time, u proxy.UE, from phone.Stamp, carried sess
 }
 
 // settle sends an event to its UE's crowd. It reports false if that must wait for the IMSI.
-func (w *Witness) settle(e unsent) bool {
+func (w *laneWitness) settle(e unsent) bool {
 	imsi, present := w.proxy.IMSIOf(e.ue)
 	number, known := w.Plan.PhoneWith(imsi)
 	if !known {
 		return !present
 	}
 	crowd := w.Plan.CrowdOf(number)
-	w.send(crowd, &note{w.life, w.life, w.serials[crowd], imsi, e.Event})
+	w.send(crowd, &note{w.life, w.life, w.lane, w.serials[crowd], imsi, e.Event})
 	w.serials[crowd]++
 	if e.Kind != 0 { // a successor notes each UE's stamp afresh
 		w.keep(w.datagram[1:])
@@ -179,12 +193,12 @@ func (w *Witness) settle(e unsent) bool {
 	return true
 }
 
-func (w *Witness) send(crowd int, n *note) {
+func (w *laneWitness) send(crowd int, n *note) {
 	w.datagram = wire.Append(append(w.datagram[:0], noteMark), n)
 	w.n3.Send(w.rig.Phones.RadioAddress(w.Topology, w.Plan.Crowds[crowd].Gateway.Shard(0).Node(0)), w.datagram)
 }
 
-func (w *Witness) keep(coded []byte) {
+func (w *laneWitness) keep(coded []byte) {
 	store, now := w.store, mono.Now()
 	for ; len(w.kept) > 0 && now.Sub(w.kept[0].at) > keptFor && store.Turn() > w.kept[0].turn+keptTurns; w.kept = w.kept[1:] {
 		store.Delete(records.LabNote, w.kept[0].id)
@@ -196,15 +210,21 @@ func (w *Witness) keep(coded []byte) {
 
 // noteStream is the notes that a gNB has had from its edge.
 type noteStream struct {
-	latest mono.Time            // of the lives
-	next   map[mono.Time]uint64 // by life: the serial that is due
+	latest [records.Lanes + 1]mono.Time // of each lane's lives
+	next   map[laneLife]uint64          // the serial that is due
+}
+
+type laneLife struct {
+	lane records.Lane
+	life mono.Time
 }
 
 // take reports whether a note is news, and how many have been lost before it.
 func (s *noteStream) take(n *note) (news bool, lost uint64) {
-	due := s.next[n.life]
-	s.latest, s.next[n.life] = max(s.latest, n.sender), max(due, n.serial+1)
-	if n.life < s.latest { // its stamps have been overtaken, and the successor does not repeat them
+	of, latest := laneLife{n.lane, n.life}, &s.latest[min(n.lane, records.Lanes)]
+	due := s.next[of]
+	*latest, s.next[of] = max(*latest, n.sender), max(due, n.serial+1)
+	if n.life < *latest { // its stamps have been overtaken, and the successor does not repeat them
 		return n.serial >= due && n.Kind != 0, 0
 	}
 	return n.serial >= due, n.serial - min(due, n.serial)

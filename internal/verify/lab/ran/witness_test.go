@@ -9,7 +9,7 @@ import (
 
 func TestEachEventsNoteCountsOnceThroughATakeover(t *testing.T) {
 	const first, second, stamp = 100, 200, 0
-	s := noteStream{next: map[mono.Time]uint64{}}
+	s := noteStream{next: map[laneLife]uint64{}}
 	for _, step := range []struct {
 		what         string
 		life, sender mono.Time

@@ -1,0 +1,342 @@
+package edge
+
+import (
+	"net/netip"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
+	"baton/internal/model/federation"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/radio"
+)
+
+// An edge uses several processors by lanes. Each lane is an Edge with a share of the UEs, and records of its own. The front is an Edge
+// with none: it owns the mesh, answers what gNBs say of themselves, and asks them on N3.
+//
+//	input ── the front sorts it ──┬── lane ──┬── the front merges their output ── one commit
+//	                              └── lane ──┘
+//
+//	lanes.go     a turn
+//	steering.go  which lane an input is for
+//	meeting.go   what lanes have in common
+//
+// Invariant: lanes run only within Crew.Run, and there touch nothing of each other's or the front's but the mesh and the serials.
+// So a turn is whole or absent, as that of one Edge is, and no message between them needs a record.
+
+// Crew does some jobs, side by side if that pays, and returns when all are done.
+type Crew interface {
+	Run(step Step, jobs int, do func(job int))
+}
+
+// Step is the part of a turn that some jobs are.
+type Step int
+
+// The steps.
+const (
+	Carrying Step = iota
+	Signalling
+	Keeping
+	Steps
+)
+
+// LanesConfig is how an edge uses its lanes.
+type LanesConfig struct {
+	Crew Crew
+	// Processors bounds the lanes in which UEs register. Those that come from other edges keep theirs, however many that makes.
+	Processors int
+	// UEsPerLane is how many UEs it takes for one more lane to be used.
+	UEsPerLane int
+}
+
+// Lanes is a whole edge. It is driven as one Edge is, with Carry after the packets.
+type Lanes struct {
+	LanesConfig
+	front *Edge
+	lanes [records.Lanes]*lane
+	out   Output
+	radio *radio.Writer
+	now   mono.Time
+
+	steering      steering
+	busy          []*lane // in the present step
+	jobs          [Steps]func(job int)
+	patience      time.Duration // of the packets that wait
+	room          int           // for openings, in the next Flush
+	holdsRequests bool
+	inUse         int // how many lanes had UEs in the last Flush
+}
+
+// lane is an Edge, its input and its output.
+type lane struct {
+	*Edge
+	arrivals         []proxy.Arrival
+	urgent, fromCore batch
+	fromGNBs         batch
+	signals          []signal
+	shed             uint64
+
+	toCore, toGNBs batch
+	labels         []udp.Label // of toGNBs
+	toN2           []sentN2
+
+	dueAt  mono.Time // zero if it has had input since its last Flush
+	unkept bool      // it has run since the last KeepChanges
+}
+
+type sentN2 struct {
+	to      Association
+	stream  uint16
+	message n2.Message
+}
+
+// NewLanes is New for a whole edge.
+func NewLanes(cfg mesh.Config, core udp.Sender, out Output, use LanesConfig) (*Lanes, error) {
+	front, err := New(cfg, core, out)
+	if err != nil {
+		return nil, err
+	}
+	s := &Lanes{LanesConfig: use, front: front, out: out, radio: radio.NewWriter(core, 0)}
+	front.whole = s
+	for i := range s.lanes {
+		l := &lane{}
+		l.Edge = blank(cfg, laneOutput{l})
+		l.whole, l.number, l.serials = s, records.Lane(i+1), front.serials
+		l.setProxy(front.proxy.NewLane(l.number, router{s}, cfg, laneOutput{l}, l.downlink), cfg.Topology)
+		s.lanes[i] = l
+	}
+	s.jobs = [Steps]func(int){
+		Carrying:   func(i int) { s.busy[i].carry(s.now, s.patience) },
+		Signalling: func(i int) { s.busy[i].signal(s.now, s.room) },
+		Keeping:    func(i int) { s.busy[i].keepChanges() },
+	}
+	return s, nil
+}
+
+// Proxy returns the front's.
+func (s *Lanes) Proxy() *proxy.Proxy { return s.front.proxy }
+
+// EachLane calls do with each lane's proxy, and a way to send on N3 in order with that lane's packets.
+func (s *Lanes) EachLane(do func(records.Lane, *proxy.Proxy, udp.Sender)) {
+	for _, l := range s.lanes {
+		do(l.number, l.proxy, laneN3{l})
+	}
+}
+
+// all calls do with the front, and then with each lane, which may do anything.
+func (s *Lanes) all(now mono.Time, do func(*Edge)) {
+	s.now = now
+	do(s.front)
+	for _, l := range s.lanes {
+		do(s.rouse(l))
+	}
+}
+
+// rouse precedes any call of a lane from outside a step.
+func (s *Lanes) rouse(l *lane) *Edge {
+	l.now, l.dueAt, l.unkept = s.now, 0, true
+	return l.Edge
+}
+
+// SetTopology is an Edge's.
+func (s *Lanes) SetTopology(now mono.Time, t *federation.Topology) {
+	s.all(now, func(e *Edge) { e.SetTopology(now, t) })
+	s.meet()
+}
+
+// Retain is an Edge's. The Store must have lanes.
+func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
+	s.now = now
+	s.front.Retain(now, store)
+	s.sharePaths()
+	var lefts [records.Lanes]int
+	s.Crew.Run(Carrying, len(s.lanes), func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
+	s.meet()
+	for _, n := range lefts {
+		left += n
+	}
+	return left
+}
+
+// run takes the lanes that are ready through a step, and then has them meet.
+func (s *Lanes) run(step Step, ready func(*lane) bool) {
+	s.busy = s.busy[:0]
+	for _, l := range s.lanes {
+		if ready(l) {
+			s.busy = append(s.busy, l)
+		}
+	}
+	if len(s.busy) > 0 {
+		s.Crew.Run(step, len(s.busy), s.jobs[step])
+	}
+	s.meet()
+}
+
+// Carry has the lanes act on the datagrams that they have been given, and returns how many packets they have shed since the last call.
+func (s *Lanes) Carry(now mono.Time) (shed uint64) {
+	s.carry(now)
+	for _, l := range s.lanes {
+		shed, l.shed = shed+l.shed, 0
+	}
+	return shed
+}
+
+func (s *Lanes) carry(now mono.Time) {
+	s.now, s.steering.packets = now, 0
+	s.run(Carrying, func(l *lane) bool {
+		return len(l.arrivals)+len(l.urgent.datagrams)+len(l.fromCore.datagrams)+len(l.fromGNBs.datagrams) > 0
+	})
+}
+
+func (l *lane) carry(now mono.Time, patience time.Duration) {
+	l.dueAt, l.unkept = 0, true
+	for _, a := range l.arrivals {
+		l.proxy.Take(now, a)
+	}
+	clear(l.arrivals)
+	l.arrivals = l.arrivals[:0]
+	l.proxy.ReceivePriority(now, l.urgent.take(now))
+	if datagrams := l.fromCore.take(now); len(datagrams) > 0 {
+		l.shed += l.FromCore(now, datagrams, patience)
+	}
+	if datagrams := l.fromGNBs.take(now); len(datagrams) > 0 {
+		l.shed += l.FromGNBs(now, datagrams, patience)
+	}
+}
+
+// TakeOpenings gives each lane that room in the next Flush.
+func (s *Lanes) TakeOpenings(now mono.Time, room int) {
+	s.now, s.room = now, room
+	for _, l := range s.lanes {
+		if l.Waking() > 0 {
+			l.dueAt = 0
+		}
+	}
+}
+
+// noOpenings is the room of a Flush that follows no TakeOpenings.
+const noOpenings = -1
+
+// Flush is an Edge's. It leaves out the lanes that have nothing to do.
+func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
+	s.carry(now)
+	ready := func(l *lane) bool { return l.dueAt <= now }
+	for again := true; again; ready = func(l *lane) bool { return l.dueAt == 0 } {
+		s.run(Signalling, ready)
+		s.shareLoad()
+		s.room, next, again = noOpenings, s.front.Flush(now), false
+		s.sharePaths()
+		for _, l := range s.lanes {
+			s.sendN2(l) // behind the front's, which may have set a gNB up
+			next, again = min(next, l.dueAt), again || l.dueAt == 0
+		}
+	}
+	s.radio.Flush()
+	return next
+}
+
+func (l *lane) signal(now mono.Time, room int) {
+	if l.takeSignals(now); room != noOpenings {
+		l.TakeOpenings(now, room)
+	}
+	l.dueAt, l.unkept = max(l.Flush(now), 1), true
+}
+
+// KeepChanges is a Proxy's.
+func (s *Lanes) KeepChanges() {
+	s.run(Keeping, func(l *lane) bool { return l.unkept })
+	for _, l := range s.lanes {
+		l.unkept = false
+	}
+	s.front.proxy.KeepChanges()
+}
+
+func (l *lane) keepChanges() {
+	l.proxy.KeepChanges()
+	l.records().Index()
+}
+
+// sendPackets passes on a lane's datagrams. Those of the radio share bundles with the other lanes'.
+func (s *Lanes) sendPackets(l *lane) {
+	if len(l.labels) > 0 {
+		for i, d := range l.toGNBs.take(0) {
+			s.front.proxy.DeliverAs(l.labels[i])
+			s.out.N3(d.From, d.Data)
+		}
+		s.front.proxy.DeliverAs(udp.Label{})
+		l.labels = l.labels[:0]
+	}
+	for _, d := range l.toCore.take(0) {
+		s.radio.Rebundle(d.From, d.Data)
+	}
+}
+
+func (s *Lanes) sendN2(l *lane) {
+	for _, m := range l.toN2 {
+		s.out.N2(m.to, m.stream, m.message)
+	}
+	clear(l.toN2)
+	l.toN2 = l.toN2[:0]
+}
+
+// laneOutput is a lane as an Output, and as its radio's udp.Sender.
+type laneOutput struct{ l *lane }
+
+func (o laneOutput) N2(a Association, stream uint16, m n2.Message) {
+	switch m.(type) {
+	case *n2.NGSetupResponse, *n2.NGSetupFailure, *n2.RANConfigurationUpdateAcknowledge, *n2.RANConfigurationUpdateFailure,
+		*n2.NGResetAcknowledge, *n2.OverloadStart, *n2.OverloadStop: // the front says those
+	default:
+		o.l.toN2 = append(o.l.toN2, sentN2{a, stream, m})
+	}
+}
+
+func (o laneOutput) N3(to netip.AddrPort, datagram []byte) {
+	o.l.toGNBs.add(0, udp.Datagram{From: to, Data: datagram})
+	o.l.labels = append(o.l.labels, o.l.proxy.Delivery())
+}
+
+func (laneOutput) Abort(Association) {}
+
+func (o laneOutput) Send(to netip.AddrPort, datagram []byte) {
+	o.l.toCore.add(0, udp.Datagram{From: to, Data: datagram})
+}
+
+type laneN3 struct{ l *lane }
+
+func (n laneN3) Send(to netip.AddrPort, datagram []byte) { laneOutput(n).N3(to, datagram) }
+
+// batch is copies of some datagrams. On the way out, From is where each goes.
+type batch struct {
+	datagrams []udp.Datagram
+	bytes     []byte
+	lastAt    int       // where the last begins
+	since     mono.Time // when the first was added
+}
+
+func (b *batch) add(now mono.Time, d udp.Datagram) {
+	if len(b.datagrams) == 0 {
+		b.since = now
+	}
+	b.lastAt, b.bytes = len(b.bytes), append(b.bytes, d.Data...)
+	b.datagrams = append(b.datagrams, udp.Datagram{From: d.From, Data: b.bytes[b.lastAt:len(b.bytes):len(b.bytes)], Waited: d.Waited - now.Sub(b.since)})
+}
+
+// lengthen adds to the last datagram.
+func (b *batch) lengthen(more []byte) {
+	b.bytes = append(b.bytes, more...)
+	b.datagrams[len(b.datagrams)-1].Data = b.bytes[b.lastAt:len(b.bytes):len(b.bytes)]
+}
+
+// take returns them all, with their waits until now. They are valid until the next add.
+func (b *batch) take(now mono.Time) []udp.Datagram {
+	all := b.datagrams
+	for i := range all {
+		all[i].Waited += now.Sub(b.since)
+	}
+	b.datagrams, b.bytes = all[:0], b.bytes[:0]
+	return all
+}

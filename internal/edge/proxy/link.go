@@ -1,0 +1,114 @@
+package proxy
+
+import (
+	"sync"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/records"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+)
+
+// What a lane sends another edge begins with formatLane plus the lane's number, and goes to the same lane there.
+const formatLane = 0x70
+
+// Link is a lane's way to its edge's one mesh. Lanes may use theirs side by side. The front calls the mesh itself, between such times.
+type Link struct {
+	p     *Proxy
+	mesh  *mesh.Mesh
+	mutex *sync.Mutex
+}
+
+// head returns what precedes the bytes for a node.
+func (l Link) head(to session.NodeID) []byte {
+	if l.p.lane == 0 || l.p.topology.CoreOfEdge(to) == 0 {
+		return nil
+	}
+	return []byte{formatLane + byte(l.p.lane)}
+}
+
+// laneIn undoes head. It returns zero for bytes that have none.
+func laneIn(b []byte) (records.Lane, []byte) {
+	if len(b) == 0 || b[0] <= formatLane || b[0] > formatLane+records.Lanes {
+		return 0, b
+	}
+	return records.Lane(b[0] - formatLane), b[1:]
+}
+
+// Send is the mesh's.
+func (l Link) Send(now mono.Time, to session.NodeID, lane mesh.Lane, msg []byte) {
+	if head := l.head(to); head != nil {
+		msg = append(append(make([]byte, 0, len(head)+len(msg)), head...), msg...)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.mesh.Send(now, to, lane, msg)
+}
+
+// maxFrame is the longest that Carry takes.
+const maxFrame = mesh.MaxFrame - 1
+
+// Carry sends a frame, which it copies.
+func (l Link) Carry(now mono.Time, to session.NodeID, c session.Carriage, frame []byte) {
+	head := l.head(to)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	room := l.mesh.Carry(now, to, c, len(head)+len(frame))
+	copy(room[copy(room, head):], frame)
+}
+
+// Backlog is the mesh's, and so of all lanes.
+func (l Link) Backlog(to session.NodeID, lane mesh.Lane) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Backlog(to, lane)
+}
+
+// Unsent is the mesh's, and so of all lanes.
+func (l Link) Unsent(to session.NodeID, lane mesh.Lane) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Unsent(to, lane)
+}
+
+// Pick is the mesh's.
+func (l Link) Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Pick(now, shard, preferred)
+}
+
+// Warm is the mesh's.
+func (l Link) Warm(now mono.Time, shard session.ShardID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.mesh.Warm(now, shard)
+}
+
+// Usable is the mesh's.
+func (l Link) Usable(now mono.Time, id session.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Usable(now, id)
+}
+
+// Gone is the mesh's.
+func (l Link) Gone(now mono.Time, id session.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Gone(now, id)
+}
+
+// Reachable is the mesh's.
+func (l Link) Reachable(id session.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Reachable(id)
+}
+
+// Confirmations is the mesh's.
+func (l Link) Confirmations(id session.NodeID) mesh.Confirmations {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mesh.Confirmations(id)
+}

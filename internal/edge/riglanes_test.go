@@ -1,0 +1,74 @@
+package edge_test
+
+import (
+	"flag"
+	"io"
+	"sync"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/edge/records"
+	"baton/internal/network/mesh"
+)
+
+var sideBySide = flag.Bool("sidebyside", false, "runs each lane on a goroutine of its own, for -race; no seed then replays")
+
+var benchLanes = flag.Int("lanes", 1, "over how many lanes a benchmark spreads its UEs")
+
+// Edge is a whole edge, whose UEs are spread over its lanes.
+type Edge = edge.Lanes
+
+func (*rig) newEdge(cfg mesh.Config, core udp.Sender, out edge.Output) (*Edge, error) {
+	cfg.Rand = &lockedReader{Reader: cfg.Rand}
+	return edge.NewLanes(cfg, core, out, edge.LanesConfig{Crew: crew{}, Processors: records.Lanes, UEsPerLane: 1})
+}
+
+type crew struct{}
+
+func (crew) Run(_ edge.Step, jobs int, do func(int)) {
+	var all sync.WaitGroup
+	for job := range jobs {
+		if *sideBySide {
+			all.Go(func() { do(job) })
+		} else {
+			do(job)
+		}
+	}
+	all.Wait()
+}
+
+type lockedReader struct {
+	sync.Mutex
+	io.Reader
+}
+
+func (r *lockedReader) Read(b []byte) (int, error) {
+	r.Lock()
+	defer r.Unlock()
+	return r.Reader.Read(b)
+}
+
+func oneAtATime(onSeal func([32]byte, uint32)) func([32]byte, uint32) {
+	var mutex sync.Mutex
+	return func(key [32]byte, count uint32) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		onSeal(key, count)
+	}
+}
+
+// FromCore has the lanes act at once, and returns how many packets they have shed. So does FromGNBs.
+func (s *site) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) uint64 {
+	s.Edge.FromCore(now, batch, patience)
+	return s.Carry(now)
+}
+
+func (s *site) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) uint64 {
+	s.Edge.FromGNBs(now, batch, patience)
+	return s.Carry(now)
+}
+
+// inOneLane has all further UEs register in the first lane, for a story about one lane's queues.
+func (r *rig) inOneLane() { r.a.Processors, r.b.Processors = 1, 1 }
