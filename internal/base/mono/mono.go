@@ -29,6 +29,9 @@ func Now() Time { return read(unix.CLOCK_MONOTONIC_RAW).Add(machine.total()) }
 
 func read(clock uintptr) Time {
 	var ts unix.Timespec
+	if readQuickly(clock, &ts) {
+		return Time(ts.Nano())
+	}
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&ts)), 0)
 	if errno != 0 {
 		panic("mono: a clock cannot be read: " + errno.Error())

@@ -8,8 +8,8 @@ import (
 )
 
 // The raw clock stops while the machine is suspended, and a lease would then outlast its time. CLOCK_BOOTTIME goes on,
-// so its lead over CLOCK_MONOTONIC is the time to add. Reading that takes system calls. But the wall clock gains on
-// the monotonic one only in a suspend or when it is set, and Go reads those two with none.
+// so its lead over CLOCK_MONOTONIC is the time to add. Reading that well takes several tries. But the wall clock gains on
+// the monotonic one only in a suspend or when it is set, and Go reads those two at once.
 
 // grain is the least suspend that counts. It also makes the processes of a machine agree.
 const grain = time.Millisecond
