@@ -2,6 +2,7 @@ package anchorpath
 
 import (
 	"baton/internal/base/flaw"
+	"baton/internal/base/memory"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -10,7 +11,7 @@ import (
 
 // A batch of frames passes through the anchor in these stages:
 //
-//  1. Fetch each frame's route, and the place where its Ack is kept.
+//  1. Fetch each frame's route, and the place where its Ack is kept, a few frames ahead of their use.
 //  2. Fence it. An Uplink must come from the owner of its source, and an Inbound be for the session that has its destination.
 //  3. Send it on, with a new head and the same packet: an Uplink to its gateway or its receiver's anchor, and an Inbound to its serving core.
 //
@@ -18,7 +19,8 @@ import (
 
 // Frames takes a batch, which it changes.
 func (p *Path) Frames(batch []frame.Arrival) {
-	for i := range batch {
+	const lead = 8 // frames
+	fetch := func(i, _ int) {
 		f := &batch[i].Frame
 		p.Prefetch(addressOf(f))
 		if f.Origin.Ack.By != 0 {
@@ -26,6 +28,7 @@ func (p *Path) Frames(batch []frame.Arrival) {
 		}
 	}
 	for i := range batch {
+		memory.Ahead(i, len(batch), 1, lead, fetch)
 		p.Frame(batch[i].From, &batch[i].Frame)
 	}
 }

@@ -45,7 +45,7 @@ func (p *Path) Frames(batch []frame.Arrival) {
 	for i := range batch {
 		p.byDestination.Want(batch[i].Packet.Destination)
 	}
-	bearers := find(&p.byDestination, &p.byAddress)
+	bearers := p.byDestination.Find(&p.byAddress)
 	for i := range batch {
 		fetchForFrame(bearers, i)
 		p.frame(bearers[i], batch[i].From, &batch[i].Frame)

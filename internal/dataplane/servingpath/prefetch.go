@@ -4,7 +4,6 @@ import (
 	"unsafe"
 
 	"baton/internal/base/memory"
-	"baton/internal/base/table"
 	"baton/internal/dataplane/admission"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
@@ -22,11 +21,14 @@ const (
 // ahead is how many packets take about as long as two waits for main memory.
 const ahead = 4
 
-// find returns the bearer of each key that a batch wants, or nil, and starts fetching it.
-func find[K table.Key](wanted *table.Batch[K, *bearer], in *table.Table[K, *bearer]) []*bearer {
-	bearers := wanted.Find(in)
-	memory.PrefetchEach(bearers, unsafe.Sizeof(bearer{}))
-	return bearers
+// fetchBearers keeps a batch's bearers, which may be nil, ahead of the fetches of what they point to.
+// If they were all asked for at once, the processor would drop most of the requests.
+func fetchBearers(bearers []*bearer, i int) {
+	from, to := min(i+3*ahead, len(bearers)), min(i+3*ahead+1, len(bearers))
+	if i == 0 {
+		from = 0
+	}
+	memory.PrefetchEach(bearers[from:to], unsafe.Sizeof(bearer{}))
 }
 
 // coming returns the places in a batch whose state is to be fetched before one is used, so that the wait passes in work.
@@ -67,6 +69,7 @@ func (b *bearer) fetchForSignal() {
 
 // fetchForFrame precedes the use of one of a batch of frames.
 func fetchForFrame(bearers []*bearer, i int) {
+	fetchBearers(bearers, i)
 	for j, end := coming(i, len(bearers)); j < end; j++ {
 		bearers[j].fetchForPacket(downlinkBytes)
 	}
@@ -74,6 +77,7 @@ func fetchForFrame(bearers []*bearer, i int) {
 
 // fetchForRecord precedes the use of one of a batch of records. A packet that is switched on board needs its receiver too, which is two steps further.
 func (p *Path) fetchForRecord(batch []Record, bearers []*bearer, i int) {
+	fetchBearers(bearers, i)
 	for j, end := coming(i, len(bearers)); j < end; j++ {
 		if batch[j].Kind == radio.KindSignal {
 			bearers[j].fetchForSignal()
@@ -116,7 +120,9 @@ func (p *Path) Expect(id session.ID) { p.byID.Want(id) }
 
 // Prefetch brings into the cache the sessions that have been named since it was last called. It changes nothing.
 func (p *Path) Prefetch() {
-	for _, b := range find(&p.byID, &p.bearers) {
+	bearers := p.byID.Find(&p.bearers)
+	for i, b := range bearers {
+		fetchBearers(bearers, i)
 		b.fetchForSignal()
 	}
 }

@@ -47,7 +47,7 @@ func (p *Path) Records(batch []Record) {
 	for i := range batch {
 		p.byID.Want(batch[i].Session)
 	}
-	bearers := find(&p.byID, &p.bearers)
+	bearers := p.byID.Find(&p.bearers)
 	for i := range batch {
 		p.fetchForRecord(batch, bearers, i)
 		switch r, b := &batch[i], bearers[i]; {

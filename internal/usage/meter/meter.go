@@ -48,6 +48,7 @@ type Meter struct {
 	stopped      bool   // by the phone's latest report, at the present allowance
 	mibAtReading uint16 // of what it had carried; it wraps
 	unconfirmed  uint32 // see session.Unconfirmed; this is the part that went to gateways
+	screen       *screen
 	credit       Credit
 	policy       policy
 	downlink     downlink
@@ -62,7 +63,6 @@ type Meter struct {
 	openUnder    session.Version // the balance that the report's share of both was paid from
 	counts       []session.Count // in that report
 	repeater     *repeater
-	screen       *screen
 }
 
 // UplinkBytes is how much of a Meter is needed for voice to a gateway.
