@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/table"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -14,13 +13,12 @@ import (
 // Beam is a set of phones behind one socket. It has the package's API, and hands each call, datagram and timer to its phone.
 type Beam struct {
 	env
-	phones    []*phone
-	free      []Index // of relayed phones that have been removed
-	reader    radio.Reader
-	expected  table.Expected[session.ID, phone]
-	alsoFetch func(i Index, link int) // see Expect
-	shed      *uint64                 // see Shedding
-	spared    func(slot int) bool     // likewise
+	phones   []*phone
+	free     []Index // of relayed phones that have been removed
+	reader   radio.Reader
+	expected expected
+	shed     *uint64             // see Shedding
+	spared   func(slot int) bool // likewise
 
 	callsAskedTo mono.Time // see nextCallAsksAt
 }

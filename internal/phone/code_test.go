@@ -17,7 +17,7 @@ import (
 // staysBehind lists the fields that a relayed phone does not take to its next edge. Any other must be coded in code.go.
 var staysBehind = []string{
 	// They belong to one core or one radio.
-	"phone.env", "phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
+	"phone.env", "phone.streams", "phone.dueCopies", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
 	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt", "flows.screens",
 	"usageReporter.reportAt", "usageReporter.reportedAt", "books.reportWindow", "usageReporter.unreported", "usageReporter.savedBy", "usageReporter.turnedAt", "books.late", "count.reportedIn",
 	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.laterTurn", "transfer.refusalUntold", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",

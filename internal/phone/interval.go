@@ -8,6 +8,7 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 // Nearly every frame of a call is like the one before it. So a phone decides once for an interval, of half a second at most, that its call
@@ -87,7 +88,7 @@ func (p *phone) beginInterval() {
 	iv.tally, iv.unproven = tally{}, roundBytes{}
 	p.wallet.closeBy(p, p.now.Add(closeEvery))
 	p.reportBy(min(p.now.Add(p.reportPatience()), p.wallet.closeAt)) // so the tick ends no interval of its own
-	p.inInterval = true
+	p.inInterval, p.dueCopies.serials = true, [2]radio.Serial{}
 }
 
 // isBetweenIntervals reports whether one is likely to begin in this turn.

@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -63,8 +64,12 @@ func (c *caller) Outdated(i Index) { c.state = c.beam.Checkpoint(nil, i) }
 func (c *caller) Tallied(_ Index, s Step) { c.steps, c.tallied = append(c.steps, s), c.tallied+1 }
 
 func newCaller(intervals bool, allowance uint64, far session.Address, to frame.Incarnation) *caller {
+	return newCallerIn(federationtest.Small(), intervals, allowance, far, to)
+}
+
+func newCallerIn(t *federation.Topology, intervals bool, allowance uint64, far session.Address, to frame.Incarnation) *caller {
 	c := &caller{intervals: intervals, now: mono.Time(time.Hour), path: Path{GNB: 7, Answers: true, Before: 100}}
-	c.beam, c.core = NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, c, c), radio.NewWriter(toPhone{c}, 1)
+	c.beam, c.core = NewBeam(Config{Topology: t, Rand: rand.NewChaCha8([32]byte{})}, c, c), radio.NewWriter(toPhone{c}, 1)
 	c.beam.SetRelay(1, c)
 	c.beam.advance(c.now)
 	p := &phone{id: session.NewID(federationtest.Ground.Shard(), 1), address: pathtest.Address(0), version: 1, alarms: alarms{mono.Never, mono.Never}, relayed: &relayed{}}

@@ -35,6 +35,7 @@ type phone struct {
 	replicas   session.Replicas // of its two legs
 	barred     bool             // as it was last told
 	noCredit   bool
+	dueCopies  dueCopies
 	index      Index
 	node       session.NodeID // of leg 0; its core is the one that the radio is tuned to
 	id         session.ID

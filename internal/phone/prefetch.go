@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"baton/internal/base/memory"
+	"baton/internal/base/table"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
@@ -131,33 +132,62 @@ func (t *timers) prefetch(due, link int) {
 	}
 }
 
+// expected is the sealed records that Receive will be given next.
+type expected struct {
+	sessions table.Batch[session.ID, *phone]
+	phones   []*phone // nil for a record of no phone's
+	copies   []expectedCopy
+	next     int
+	also     func(i Index, link int)
+}
+
+// expectedCopy tells whether a record is likely to be dropped unread.
+type expectedCopy struct {
+	from   session.NodeID
+	serial radio.Serial
+}
+
 // Expect says which datagrams Receive will be given next, so that it can fetch each record's phone ahead.
 // That calls also for three links of the caller's own state of the phone.
 func (b *Beam) Expect(datagrams []udp.Datagram, also func(i Index, link int)) {
+	e := &b.expected
+	e.copies, e.next = e.copies[:0], 0
 	for i := range datagrams {
 		memory.Ahead(i, len(datagrams), 1, 2, func(d, _ int) { memory.PrefetchBytes(datagrams[d].Data) })
 		for b.reader.Reset(datagrams[i].Data); b.reader.Next(); {
 			if b.reader.Kind != radio.KindClear {
-				b.expected.Want(b.reader.Session)
+				e.sessions.Want(b.reader.Session)
+				e.copies = append(e.copies, expectedCopy{b.reader.Node, b.reader.Serial()})
 			}
 		}
 	}
-	b.expected.Begin(&b.bySession)
-	b.alsoFetch = also
+	e.phones, e.also = e.sessions.Find(&b.bySession), also
 }
 
 // receiver returns the phone that the next sealed record is for, or nil.
 func (b *Beam) receiver(id session.ID) *phone {
-	if p := b.expected.Next(receiverLinks, receiverLead, b.prefetchReceiver); p != nil && p.id == id && id != 0 {
-		return p
+	if e := &b.expected; e.next < len(e.phones) {
+		memory.Ahead(e.next, len(e.phones), receiverLinks, receiverLead, b.prefetchReceiver)
+		e.next++
+		if p := e.phones[e.next-1]; p != nil && p.id == id && id != 0 {
+			return p
+		}
 	}
 	return b.bySession.Get(id)
 }
 
-func (b *Beam) prefetchReceiver(p *phone, link int) {
+func (b *Beam) prefetchReceiver(record, link int) {
+	p, c := b.expected.phones[record], &b.expected.copies[record]
 	switch {
+	case p == nil:
+		return
 	case link == 0:
 		memory.PrefetchPart(p, guardsAt, heardEnd)
+		return
+	case p.expectsCopy(c.from, c.serial):
+		if link == 1 {
+			p.prefetchGuards()
+		}
 		return
 	case !p.inInterval:
 		b.prefetchAnyReceiver(p, link-1)
@@ -169,7 +199,7 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		memory.Prefetch(p.flows.interval.source, unsafe.Offsetof(source{}.address))
 	}
 	if link <= alsoLinks {
-		b.alsoFetch(p.index, link-1)
+		b.expected.also(p.index, link-1)
 	}
 }
 

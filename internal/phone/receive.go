@@ -21,16 +21,17 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	}
 	var heard bool
 	var hearsAt mono.Time
+	known := b.relay != nil && b.monitor.hasHeard(b.now, r.Node)
 	for r.Next() {
 		if r.Kind == radio.KindClear {
 			b.settle()
 			b.clear(r.Node, r.Clear())
 		} else if p := b.receiver(r.Session); b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(p) {
 			*b.shed++
-		} else if p != nil && p.sealed(r) {
+		} else if p != nil && (!known || !p.dropsCopy(r)) && p.sealed(r) {
 			heard = true
 			if r.Hears {
-				hearsAt = now
+				hearsAt, known = now, true
 			}
 		}
 	}
@@ -122,10 +123,15 @@ func (p *phone) sealed(r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
 	if p.inInterval && r.Kind == radio.KindPacket && r.Epoch == p.epoch && r.Version == p.version && r.Node.Core() == p.node.Core() {
 		body, ok := r.OpenWith(p.cipher.Packets)
-		if ok = ok && p.isFresh(r); ok && !p.takeInInterval(from, r.Hears, body) {
+		if !ok || !p.isFresh(r) {
+			return false
+		}
+		if p.takeInInterval(from, r.Hears, body) {
+			p.noteCopy(r)
+		} else {
 			p.endInterval().takeRecord(r, body, nil, false)
 		}
-		return ok
+		return true
 	}
 	if p.endInterval(); p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.wallet.final { // an Ack in a packet would change counts that are being saved for the last time
 		return false

@@ -25,9 +25,13 @@ type replayGuards struct {
 	inUse     [3]replayGuard // by replica; more than three share
 }
 
+func (g *replayGuards) slot(node session.NodeID) *replayGuard {
+	return &g.inUse[node.Replica()%len(g.inUse)]
+}
+
 // of returns the guard of an authentic stream.
 func (g *replayGuards) of(node session.NodeID, stream uint64) *replayGuard {
-	guard := &g.inUse[node.Replica()%len(g.inUse)]
+	guard := g.slot(node)
 	if guard.stream == stream {
 		return guard
 	}
@@ -45,7 +49,7 @@ func (g *replayGuards) of(node session.NodeID, stream uint64) *replayGuard {
 // present returns the counters heard from a replica's present stream, for a report. A home holds credit for each gap that
 // a report names, so the counters from before a restart are closed first.
 func (g *replayGuards) present(node session.NodeID) *radio.Window {
-	guard := &g.inUse[node.Replica()%len(g.inUse)]
+	guard := g.slot(node)
 	if guard.midway {
 		guard.midway = false
 		guard.records.Close()

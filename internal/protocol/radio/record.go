@@ -6,6 +6,7 @@
 //	datagram: format(1) priority(1) level(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
+//	          downlink, the byte of the replicas is a Serial
 //	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)
 //
 // A body is sealed under the epoch's key (see Cipher), and the nonce is the
@@ -145,6 +146,17 @@ func (r *Record) Bytes() []byte { return r.bytes }
 
 // Sheddable reports whether the record is a packet, and not a signal or a note. It need not be opened.
 func (r *Record) Sheddable() bool { return r.Kind >= KindPacket && r.bytes[2]&noteBit == 0 }
+
+// Serial is the end of a voice frame's number, which its two copies share. It is zero for any other record, and from an earlier release.
+type Serial uint8
+
+// Serial returns that of a record in the downlink. It need not be opened.
+func (r *Record) Serial() Serial {
+	if r.Kind != KindPacket {
+		return 0
+	}
+	return Serial(r.Replicas)
+}
 
 // Clear returns the message of a clear record, or nil if it is malformed.
 func (r *Record) Clear() wire.Coder { return clearMessages.Decode(r.bytes[clearHeader:]) }

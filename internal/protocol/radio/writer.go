@@ -76,8 +76,11 @@ func (w *Writer) Packet(p Path, c Cipher, h Header, origin *frame.Origin, packet
 	w.seal(p, c.For(h.Kind).Packets, kindOfPacket(h.Kind, packet), &h, body)
 }
 
-// Frame is Packet for a frame's origin and packet, which it seals from where they lie.
+// Frame is Packet for a frame's origin and packet, which it seals from where they lie. It gives voice its Serial.
 func (w *Writer) Frame(p Path, c PacketCipher, h *Header, f *frame.Frame) {
+	if f.Packet.Class == frame.Voice && !f.Packet.Note() {
+		h.Replicas = session.Replicas(uint8(f.Packet.Number) | 0x80)
+	}
 	w.seal(p, c, kindOfPacket(h.Kind, &f.Packet), h, f.Body(w.message))
 }
 
