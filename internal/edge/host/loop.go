@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// gather is how long packets may wait to share a system call and a datagram.
-	gather = time.Millisecond
 	// A turn carries packets until none waits, and then does a bounded piece of signalling, of about a millisecond. So signalling gets
 	// the time that packets leave. A socket has packetsFor at most. overload.go says what a full loop does.
 	packetsFor = 5 * time.Millisecond
@@ -78,7 +76,7 @@ type loop struct {
 
 // turn waits for input, until limit at most, acts on it, and sends what follows.
 func (l *loop) turn(limit mono.Time) {
-	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
+	notBefore, until := l.turnedAt.Add(l.edge.LeastTurn(l.turnedAt)), min(l.dueAt, limit)
 	if l.unfinished || l.n3Waits() {
 		notBefore = 0
 	}
@@ -130,7 +128,7 @@ func (l *loop) press(now mono.Time) {
 // send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls
 // to its courier, and one that has a mirror leaves them to its gate.
 func (l *loop) send() {
-	busy := mono.Now().Sub(l.turnedAt) >= gather
+	busy := mono.Now().Sub(l.turnedAt) >= l.edge.LeastTurn(l.turnedAt)
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
 	l.core.Flush() // the lab's may have more to say
 	toGNBs := l.endN2(mono.Now())
