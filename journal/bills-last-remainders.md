@@ -67,7 +67,7 @@ Each ran `edges` with 1,100 phones on two processors. In six, the edges were sti
 |---|---|---|
 | 153 | 6,155 bytes unusable, 76 sessions lost, 24 UEs underbilled | The pair had lost its records with no fault (2522). With no last word, its UEs' holds ran ten minutes. |
 | 152 | 4,701 bytes unusable, after two new registrations | It fits such a hold. The record did not have the held bytes, and now does. |
-| 153 | A native phone overdrew by 344 bytes after a restart | Not traced (2523). A core's reckoning allows its replicas 700 ms for their last readings, which a starved one may miss. |
+| 153 | A native phone overdrew by 344 bytes after a restart | 2523. It had stated its spend, and never handed in 2,931 bytes of downlink. Its hold fell to the greater of spend and bill, and neither had the four open frames that had arrived. Starvation, the first guess, had no part. |
 | 151 | Three UEs of one cell lacked 2 to 18 kB | It fits one piece of a backlog, at a takeover that no fault had caused (2524). |
 
 An edge had a last word only if it had kept its records, had shared the epoch with no other, and had nothing unproven. A starved one often fails one of those. The home's question needs none of them, so those holds now end after 15 s.

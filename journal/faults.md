@@ -910,7 +910,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2015 | [A barred UE's address was given out before it was told](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Fixed | `TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt` |
 | 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
 | 2262 | [Starved edges stranded credit](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | One cause is fixed, and 2522 was another | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
-| 2523 to 2525 | [An overdraft, unbilled downlink and lost sessions on starved processors](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | **Open**, not traced | None |
+| 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed, unless that uplink exceeds the lost downlink, which is **open** | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
+| 2524, 2525 | [Unbilled downlink and lost sessions on starved processors](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | **Open**, not traced | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed. A cut within 200 ms of the command, or after it, is a limit. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |

@@ -248,6 +248,9 @@ func (hs *holds) unconfirmed(h *hold) uint64 {
 
 // stillOpen returns what a guess falls to once every former owner has been heard.
 func (hs *holds) stillOpen(h *hold) uint64 {
+	if h.ending == remembered && h.billed < h.spend && hs.AtLevel(level.V6) { // so its bill does not show how much of the open bytes arrived
+		return h.guess
+	}
 	if hs.minute > h.minute+holdMinutes {
 		return min(h.guess, max(hs.unconfirmed(h), h.withEdges()))
 	}

@@ -307,3 +307,15 @@ func TestALossOfTheReleaseBeforeIsGivenBackOnce(t *testing.T) {
 	h.run(2 * holdFor)
 	h.requireCredit(t, 600_000, 600_000)
 }
+
+// Bug 2523. The phone states its spend, and is switched off before it has handed in 3,000 bytes of downlink. Its open uplink arrives.
+func TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	h.attachRemembering(0, firstPlane, left.spent(10_000, 400))
+	h.attach(0, firstPlane)
+	h.count(left, 0, left.received(7000), session.Count{Account: left.account(), Kind: session.SentToPhones, Bytes: 400})
+	h.count(holding{shard: secondPlane}, 0, session.Count{Account: left.account(), Kind: session.Receipt, Bytes: 400})
+	h.run(time.Hour)
+	h.requireCredit(t, startingBalance-10_400, startingBalance-7400)
+}
