@@ -48,6 +48,8 @@ var neverPlayed = map[string]string{
 	"home.GiveVector":        "it needs an edge with NAS, and the simulation has none; it touches one subscriber",
 	"serving.ReserveSerials": "it needs an edge with NGAP, and the script has none; it touches one row",
 	"home.ShutOut":           "it needs an edge, and the script has none; it touches one session",
+	"home.SourceSilent":      "likewise",
+	"home.EdgeFlushed":       "it needs an edge too, and touches the holds of one session",
 	"home.SkipAhead":         "it does walk the subscribers, as the first entry after an accepted loss",
 	"shard.outOfStep":        "it needs an accepted loss too, and lists one peer",
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",
