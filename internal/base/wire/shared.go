@@ -1,11 +1,16 @@
 package wire
 
+import "slices"
+
 // Shared codes pointers of which several may have one target. Each target is coded once, where it is first met.
 // The zero Shared is ready for one encoding or decoding.
 type Shared[T any] struct {
 	targets []*T
-	places  map[*T]int // from 1
+	places  map[*T]int // from 1, of all targets but the first few
 }
+
+// fewTargets are found sooner by a search than by a map.
+const fewTargets = 16
 
 // Code codes a pointer, which may be nil. It calls code for a target that it has not met before.
 func (s *Shared[T]) Code(c *Codec, p **T, code func(*T)) {
@@ -31,6 +36,12 @@ func (s *Shared[T]) Code(c *Codec, p **T, code func(*T)) {
 }
 
 func (s *Shared[T]) placeOf(target *T) int {
+	if i := slices.Index(s.targets[:min(len(s.targets), fewTargets)], target); i >= 0 {
+		return i + 1
+	}
+	if len(s.targets) < fewTargets {
+		return len(s.targets) + 1
+	}
 	if s.places == nil {
 		s.places = map[*T]int{}
 	}

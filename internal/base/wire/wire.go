@@ -8,7 +8,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 
 	"baton/internal/base/memory"
@@ -59,8 +58,9 @@ func giveBack(c *Codec) {
 
 // Decode fills v from the whole of buf.
 func Decode(buf []byte, v Coder) error {
-	c := Reader(buf)
-	v.Code(&c)
+	c := borrow(Reader(buf))
+	defer giveBack(c)
+	v.Code(c)
 	if c.More() {
 		c.Fail()
 	}
@@ -101,11 +101,16 @@ type Integer interface {
 // Int codes an integer as a varint.
 func Int[T Integer](c *Codec, v *T) {
 	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		x := uint64(*v)
+		for ; x >= 0x80; x >>= 7 {
+			c.buf = append(c.buf, byte(x)|0x80) // in place, which spares the collector's barrier
+		}
+		c.buf = append(c.buf, byte(x))
 		return
 	}
 	if len(c.buf) > 0 && c.buf[0] < 0x80 {
-		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		*v = T(c.buf[0])
+		c.buf = c.buf[1:]
 		return
 	}
 	x, n := binary.Uvarint(c.buf)
@@ -120,13 +125,15 @@ func Int[T Integer](c *Codec, v *T) {
 // Bool codes a flag.
 func (c *Codec) Bool(v *bool) {
 	var b uint8
+	if c.reading {
+		Int(c, &b)
+		*v = b != 0
+		return
+	}
 	if *v {
 		b = 1
 	}
-	Int(c, &b)
-	if c.reading {
-		*v = b != 0
-	}
+	c.buf = append(c.buf, b)
 }
 
 // Flags codes up to seven flags in one byte, the first in its lowest bit. That alone is coded as by Bool.
@@ -175,15 +182,17 @@ func (c *Codec) Bytes(v *[]byte) {
 		*v, c.buf = c.buf[:n:n], c.buf[n:]
 		return
 	}
-	for piece := range slices.Chunk(*v, memory.PieceBytes) {
+	for rest := *v; len(rest) > 0; {
+		piece := rest[:min(len(rest), memory.PieceBytes)]
 		c.MakeRoom()
 		c.buf = append(c.buf, piece...)
+		rest = rest[len(piece):]
 	}
 }
 
 // MakeRoom keeps a long encoding from stopping the process. Call it before each element of one.
 func (c *Codec) MakeRoom() {
-	if !c.reading {
+	if !c.reading && len(c.buf) >= memory.PieceBytes {
 		c.buf = memory.MakeRoom(c.buf)
 	}
 	if c.watch != nil {
