@@ -8,8 +8,8 @@ import (
 	"baton/internal/edge/records"
 )
 
-// Nearly all of the stream is calls' counters, in which a few words rise a little with each frame. So a record that was sent lately
-// goes as its words' differences from that version, which the mirror has.
+// Nearly all of the stream is calls' counters, in which a few words rise a little with each frame. So counters that were sent lately
+// go as their words' differences from that version, which the mirror has.
 //
 //	lane, kind, id, form, and then nothing, or the record, or its length, a bit for each word, and a varint for each bit that is set
 const (
@@ -39,7 +39,7 @@ func (e *encoder) append(b []byte, changes records.Changes, lively bool) []byte 
 		k := key{c.Lane, c.Kind, c.ID}
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(c.Lane)), uint64(c.Kind)), c.ID)
 		var last *[]byte
-		recurs := c.Kind != records.Journal && c.Kind != records.Checkpoint // a page is new, and a checkpoint's words shift
+		recurs := c.Kind == records.Counters // to look for any other, and compare it, costs more than to send it whole
 		if recurs {
 			last = e.recall(k)
 		}
