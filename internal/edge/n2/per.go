@@ -72,12 +72,17 @@ func (p *per) enclosed(write func()) {
 	start := len(p.b)
 	write()
 	content := p.b[start:]
-	if len(content) < 0x80 {
-		p.b[start-1], p.spare = byte(len(content)), 0
-		return
+	switch n := len(content); {
+	case n < 0x80:
+		p.b[start-1], p.spare = byte(n), 0
+	case n < fragmentUnit:
+		p.octets(0)
+		copy(p.b[start+1:], content)
+		p.b[start-1], p.b[start] = 0x80|byte(n>>8), byte(n)
+	default:
+		p.b = p.b[: start-1 : start-1] // so that content is not written over
+		p.sized(content)
 	}
-	p.b = p.b[: start-1 : start-1] // so that content is not written over
-	p.sized(content)
 }
 
 // container is the information elements of a message or a transfer, while they are written. It is the offset of their number.
@@ -132,6 +137,7 @@ func encodeDirectly(m Message) []byte {
 		p.b = make([]byte, 0, 48+len(m.NAS))
 		p.request(ngap.ProcedureCodeDownlinkNASTransport, ignore, m.IDs, func(in container) { p.optional(in, ie.ProtocolIEIDNASPDU, reject, m.NAS) })
 	case *DownlinkRANStatusTransfer: // its container goes on as it came
+		p.b = make([]byte, 0, 48+len(m.Container))
 		p.request(ngap.ProcedureCodeDownlinkRANStatusTransfer, ignore, m.IDs, func(in container) {
 			p.element(in, ie.ProtocolIEIDRANStatusTransferTransparentContainer, reject, func() { p.octets(m.Container...) })
 		})
