@@ -101,7 +101,7 @@ func (e *Edge) find(g *gnb, ids n2.IDs, m n2.Message) *connection {
 	}
 	if _, last := m.(*n2.UEContextReleaseComplete); !last {
 		e.counters[BadMessages]++
-		e.tellAbout(g, ids.AMF, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: &ids.AMF, RAN: &ids.RAN}, Cause: cause})
+		e.tellAbout(g, ids.AMF, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: new(ids.AMF), RAN: new(ids.RAN)}, Cause: cause})
 	}
 	return nil
 }

@@ -27,8 +27,8 @@ const lateSpread = 2 * time.Second
 
 func (e *Edge) keepDormant(event *proxy.Event) {
 	e.dropDormant(event.Session)
-	var r record
-	if wire.Decode(event.Data, &r) != nil {
+	r := &e.keeper.ue
+	if *r = (record{}); wire.Decode(event.Data, r) != nil {
 		return // its edge has kept nothing of it yet
 	}
 	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}

@@ -25,7 +25,7 @@ const (
 func ipcpIn(message []byte) []byte {
 	const t, elementHead, optionHead, packetHead = nas.MsgTypePDUSessEstReq, 4, 3, 4
 	only := layout{read: []byte{nas.PDUSessEstReqIEIExtendedProtCfgOpts}}
-	for _, element := range only.wanted(t, message[layouts[t].fixed:]) {
+	for _, element := range only.appendWanted(nil, t, message[layouts[t].fixed:]) {
 		for rest := element[min(elementHead, len(element)):]; len(rest) >= optionHead && optionHead+int(rest[2]) <= len(rest); {
 			protocol, packet := binary.BigEndian.Uint16(rest), rest[optionHead:][:rest[2]]
 			if protocol == protocolIPCP && len(packet) >= packetHead && packet[0] == configureRequest {

@@ -79,7 +79,7 @@ func parse(t nas.MsgType, b []byte) (nas.Message, uint8) {
 	if end > len(b) {
 		return nil, ie.Cause5GMM_InvalidMandatoryInfo
 	}
-	elements := l.wanted(t, b[end:])
+	elements := l.appendWanted(make([][]byte, 0, 8), t, b[end:])
 	kept := append(make([]byte, 0, len(b)), b[:end]...)
 	for _, element := range elements {
 		kept = append(kept, element...)
@@ -101,9 +101,9 @@ func parse(t nas.MsgType, b []byte) (nas.Message, uint8) {
 	return m, 0
 }
 
-// wanted returns those of a message's optional elements that the edge reads.
-func (l layout) wanted(t nas.MsgType, rest []byte) (elements [][]byte) {
-	for wanted := slices.Clone(l.read); len(wanted) > 0 && len(rest) > 0 && elementSize(t, rest) <= len(rest); {
+// appendWanted appends those of a message's optional elements that the edge reads.
+func (l layout) appendWanted(elements [][]byte, t nas.MsgType, rest []byte) [][]byte {
+	for wanted := append(make([]byte, 0, 8), l.read...); len(wanted) > 0 && len(rest) > 0 && elementSize(t, rest) <= len(rest); {
 		element, id := rest[:elementSize(t, rest)], rest[0]
 		rest = rest[len(element):]
 		if id >= 0x80 {

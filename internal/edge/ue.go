@@ -348,7 +348,14 @@ func (e *Edge) confirmName(u *ue) {
 
 // names returns the 5G-TMSIs that a UE may be using.
 func (x *context) names() []n2.TMSI {
-	return slices.DeleteFunc(slices.Compact([]n2.TMSI{x.tmsi, x.formerTMSI}), func(name n2.TMSI) bool { return name == 0 })
+	names := make([]n2.TMSI, 0, 2) // on the caller's stack
+	if x.tmsi != 0 {
+		names = append(names, x.tmsi)
+	}
+	if x.formerTMSI != 0 && x.formerTMSI != x.tmsi {
+		names = append(names, x.formerTMSI)
+	}
+	return names
 }
 
 // remove takes v from those that have a name.

@@ -2,8 +2,8 @@ package phone
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+	"sync"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -18,21 +18,34 @@ import (
 // stateCoder is the state of one encoding or decoding.
 type stateCoder struct {
 	flow.Coder
+	codec   wire.Codec
 	counts  wire.Shared[count]
+	sources wire.Shared[source]
 	packets bool // those that may be repeated are written too
+}
+
+var stateCoders = sync.Pool{New: func() any { return new(stateCoder) }}
+
+// codeState returns the codec as the state has left it.
+func (p *phone) codeState(codec wire.Codec, now mono.Time, packets bool) wire.Codec {
+	c := stateCoders.Get().(*stateCoder)
+	c.codec, c.Codec, c.Now, c.packets = codec, &c.codec, now, packets
+	p.code(c)
+	codec, *c = c.codec, stateCoder{}
+	stateCoders.Put(c)
+	return codec
 }
 
 func (p *phone) appendState(buf []byte, now mono.Time, packets bool) []byte {
 	p.prefetchWhole()
-	codec := wire.Writer(buf)
-	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}, packets: packets})
+	codec := p.codeState(wire.Writer(buf), now, packets)
 	return codec.Buffer()
 }
 
 // readState returns a phone that is in no Beam yet.
 func readState(state []byte, now mono.Time) (*phone, error) {
-	p, codec := &phone{relayed: &relayed{}, alarms: alarms{mono.Never, mono.Never}}, wire.Reader(state)
-	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}})
+	p := &phone{relayed: &relayed{}, alarms: alarms{mono.Never, mono.Never}}
+	codec := p.codeState(wire.Reader(state), now, false)
 	if codec.More() || p.id == 0 || p.address == 0 || p.epoch == 0 {
 		codec.Fail()
 	}
@@ -120,9 +133,17 @@ func codeMap[K comparable, V any](c *wire.Codec, m *map[K]V, compare func(a, b K
 		return
 	}
 	if !c.Reading() {
-		for _, key := range slices.SortedFunc(maps.Keys(*m), compare) {
-			value := (*m)[key]
-			code(&key, &value)
+		type entry struct {
+			key   K
+			value V
+		}
+		entries := make([]entry, 0, n)
+		for key, value := range *m {
+			entries = append(entries, entry{key, value})
+		}
+		slices.SortFunc(entries, func(a, b entry) int { return compare(a.key, b.key) })
+		for i := range entries {
+			code(&entries[i].key, &entries[i].value)
 		}
 		return
 	}
@@ -187,10 +208,9 @@ func (s *sent) code(c *stateCoder) {
 
 // code has a part of the filter in its middle, where the format puts that.
 func (ss *sources) code(c *stateCoder, filter *strangerFilter) {
-	var shared wire.Shared[source]
 	list := func(sources *[]*source) {
 		wire.List(c.Codec, sources, func(s **source, _ *wire.Codec) {
-			shared.Code(c.Codec, s, func(s *source) { s.code(c) })
+			c.sources.Code(c.Codec, s, func(s *source) { s.code(c) })
 			if *s == nil {
 				c.Fail()
 			}

@@ -6,11 +6,12 @@ import "slices"
 // The zero Shared is ready for one encoding or decoding.
 type Shared[T any] struct {
 	targets []*T
-	places  map[*T]int // from 1, of all targets but the first few
+	room    [fewTargets]*T // for targets, at first
+	places  map[*T]int     // from 1, of all targets but the first few
 }
 
 // fewTargets are found sooner by a search than by a map.
-const fewTargets = 16
+const fewTargets = 8
 
 // Code codes a pointer, which may be nil. It calls code for a target that it has not met before.
 func (s *Shared[T]) Code(c *Codec, p **T, code func(*T)) {
@@ -29,6 +30,9 @@ func (s *Shared[T]) Code(c *Codec, p **T, code func(*T)) {
 	default:
 		if c.reading {
 			*p = new(T)
+		}
+		if s.targets == nil {
+			s.targets = s.room[:0]
 		}
 		s.targets = append(s.targets, *p)
 		code(*p)

@@ -38,6 +38,7 @@ type channel struct {
 	unanswered []numbered
 	bytes      int
 	probeAt    mono.Time
+	unkept     bool // its record is out of date
 
 	taken   uint64    // the number of the last that has been acted on, or zero
 	ackAt   mono.Time // zero unless the other edge has yet to hear that
@@ -85,7 +86,7 @@ func (p *Proxy) send(to session.NodeID, m message) {
 	n := p.neighbour(to)
 	if n.first == 0 {
 		n.first = p.random.Uint64()>>2 + repeatSpan
-		p.keepChannel(n)
+		n.unkept = true
 	}
 	if len(n.unanswered) == 0 {
 		n.probeAt = p.now.Add(probeAfter)
@@ -149,7 +150,7 @@ func (p *Proxy) takeNumbered(from session.NodeID, cameAt mono.Time, msg []byte) 
 		p.oweAck(n)
 	case h.number == n.taken+1 || h.oldest:
 		n.taken, n.askedAt = h.number, 0
-		p.keepChannel(n)
+		n.unkept = true
 		p.oweAck(n)
 		if codec.More() {
 			p.fromEdge(from, codec.Buffer())
@@ -177,12 +178,16 @@ func (p *Proxy) dropOldest(n *neighbour, count int) {
 	}
 	clear(n.unanswered[:count])
 	n.unanswered, n.first, n.probeAt = n.unanswered[count:], n.first+uint64(count), p.now.Add(probeAfter)
-	p.keepChannel(n)
+	n.unkept = true
 }
 
-func (p *Proxy) keepChannel(n *neighbour) {
-	p.record = wire.Append(p.record[:0], &n.channel)
-	p.records.Put(records.EdgeChannel, uint64(n.edge), p.record)
+func (p *Proxy) keepChannels() {
+	for _, n := range p.neighbours {
+		if n.unkept {
+			n.unkept, p.record = false, wire.Append(p.record[:0], &n.channel)
+			p.records.Put(records.EdgeChannel, uint64(n.edge), p.record)
+		}
+	}
 }
 
 // waited returns for how long the oldest message to an edge has been unanswered.

@@ -122,6 +122,7 @@ type Proxy struct {
 	remains       remains
 	journal       journal
 	touched       []*ue
+	described     ownRecord // room for one
 	records       *records.Store
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof

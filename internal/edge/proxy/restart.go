@@ -94,11 +94,11 @@ func (p *Proxy) keepOwn(u *ue) {
 func (p *Proxy) keepTouched() {
 	for _, u := range p.touched {
 		if u.touched = false; p.find(u.id) != nil {
-			r, c := ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, u.copyAt(), p.describeMove(u)}, wire.Writer(p.record[:0])
+			r := &p.described
+			*r = ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, u.copyAt(), p.describeMove(u)}
 			r.served = (u.phase == registering || u.phase == resident || u.phase == committing) && len(u.data) > 0
 			r.urgent = !r.served || r.isUnderWay()
-			r.Code(&c)
-			p.record = c.Buffer()
+			p.record = wire.Append(p.record[:0], r)
 			p.records.Put(records.ProxyUE, u.id.serial(), p.record)
 		}
 	}
@@ -142,6 +142,7 @@ func (p *Proxy) EndTurn() {
 func (p *Proxy) KeepChanges() {
 	p.keepTouched()
 	p.keepRequests()
+	p.keepChannels()
 	p.KeepBooks()
 	p.keepJournal()
 }

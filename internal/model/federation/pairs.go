@@ -45,14 +45,23 @@ func (t *Topology) Identity(n session.NodeID) session.NodeID {
 
 // Members returns an edge's nodes that are in service. It returns none for any other node.
 func (t *Topology) Members(edge session.NodeID) []session.NodeID {
-	switch second := edge.Shard().Node(1); {
+	switch second := t.secondMember(edge); {
 	case t.EdgeOf(edge) == nil:
 		return nil
-	case t.Node(second) == nil || t.Node(second).Retire:
+	case second == 0:
 		return []session.NodeID{edge}
 	default:
 		return []session.NodeID{edge, second}
 	}
+}
+
+// secondMember returns zero unless an edge has one in service.
+func (t *Topology) secondMember(edge session.NodeID) session.NodeID {
+	second := edge.Shard().Node(1)
+	if t.EdgeOf(edge) == nil || t.Node(second) == nil || t.Node(second).Retire {
+		return 0
+	}
+	return second
 }
 
 // AllMembers returns those of every edge, in file order.
@@ -70,8 +79,9 @@ func (t *Topology) IsMember(n session.NodeID) bool {
 
 // Partner returns the other member of a pair, or zero if the node is in none.
 func (t *Topology) Partner(member session.NodeID) session.NodeID {
-	if members := t.Members(t.Identity(member)); len(members) == MaxMembers {
-		return members[1-member.Replica()]
+	edge := t.Identity(member)
+	if second := t.secondMember(edge); second != 0 {
+		return [MaxMembers]session.NodeID{edge, second}[1-member.Replica()]
 	}
 	return 0
 }
