@@ -90,6 +90,43 @@ func BenchmarkProcedures(b *testing.B) {
 	}
 }
 
+// BenchmarkMemory weighs what an active member keeps alive for each UE, with its share of the 4 MiB log and of all else that is fixed.
+func BenchmarkMemory(b *testing.B) {
+	for _, state := range []string{"idle", "connected", "handed-over"} {
+		b.Run(state, func(b *testing.B) {
+			for b.Loop() {
+				c := newProcedureBench(b)
+				c.forEach(func(c *procedureBench, p *phone) { p.SwitchOn(c.hosts[0].gnb) })
+				c.forEach((*procedureBench).exchange)
+				switch state {
+				case "idle":
+					c.forEach(func(_ *procedureBench, p *phone) { p.Cell().Release(p.UE) })
+				case "handed-over":
+					c.forEach(func(c *procedureBench, p *phone) { c.hosts[0].gnb.HandOver(p.UE, c.hosts[1].gnb, nr.Completes) })
+				}
+				c.wait(10 * second)
+				b.ReportMetric(0, "ns/op")
+				for i, name := range []string{"first", "second"} {
+					h := c.hosts[i]
+					with := liveHeap()
+					h.edge = nil
+					b.ReportMetric(float64(with-liveHeap())/benchUEs, name+"-heap-B")
+					b.ReportMetric(float64(h.machine.Store.Bytes())/benchUEs, name+"-records-B")
+				}
+				runtime.KeepAlive(c)
+			}
+		})
+	}
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 const benchUEs = 8000
 
 type cost struct {
