@@ -49,7 +49,7 @@ type connection struct {
 
 	touched bool // its record may have changed
 	closed  bool
-	kept    []byte // that record
+	kept    digest // of that record
 }
 
 // releaseWait is how long a gNB has to confirm a release. Its ID for the connection is then free.

@@ -151,8 +151,8 @@ func (s *Lanes) StaleRecord() string {
 func (e *Edge) staleRecord() string {
 	for _, u := range e.byPhone {
 		if r := new(record); u.isKeptByProxy() {
-			if e.describe(r, u); !bytes.Equal(e.code(r), u.kept) {
-				return fmt.Sprintf("a UE's is %x, and should be %x", u.kept[r.sharedBytes/2:], e.code(r)[r.sharedBytes/2:])
+			if e.describe(r, u); digestOf(e.code(r)) != u.kept.whole {
+				return fmt.Sprintf("a UE's should be %x", e.code(r))
 			}
 		}
 	}

@@ -32,7 +32,7 @@ type record struct {
 	service session.Service // for an edge that rescues it, until that hears from its core
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
-	// sharedBytes is set when it is written. Another edge has a use for only so much of it.
+	// sharedBytes is set when it is coded. Another edge has a use for only so much of it.
 	sharedBytes int
 
 	conn                 n2.AMFID // or zero
@@ -54,11 +54,12 @@ type record struct {
 
 // Code implements wire.Coder.
 func (r *record) Code(c *wire.Codec) {
+	start := len(c.Buffer())
 	r.recordHead.Code(c)
 	r.context.Code(c)
 	r.service.Code(c)
 	wire.Int(c, &r.leavesByUnixMs)
-	r.sharedBytes = len(c.Buffer())
+	r.sharedBytes = max(len(c.Buffer())-start, start-len(c.Buffer())) // a reader's buffer shrinks
 	wire.Int(c, &r.conn)
 	wire.Int(c, &r.lastGNB)
 	wire.Int(c, &r.idleSince)

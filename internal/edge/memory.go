@@ -1,7 +1,7 @@
 package edge
 
 import (
-	"bytes"
+	"hash/maphash"
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
@@ -111,6 +111,21 @@ func (e *Edge) put(k records.Kind, id uint64, record wire.Coder) {
 // isKeptByProxy reports whether a UE has a session to go on with. Any other is part of its connection's record, if it has a connection.
 func (u *ue) isKeptByProxy() bool { return u.hasPhone && u.registration == nil }
 
+// digest stands in for the last version of a record, to tell whether the next differs. Zero is none. Nobody outside the process
+// knows the seed, so a change goes unseen once in 2^64.
+type digest uint64
+
+var digestSeed = maphash.MakeSeed()
+
+func digestOf(b []byte) digest { return max(digest(maphash.Bytes(digestSeed, b)), 1) }
+
+// digests is those of a UE's record, and of the part of it that another edge has a use for.
+type digests struct{ whole, shared digest }
+
+func digestsOf(record []byte, sharedBytes int) digests {
+	return digests{digestOf(record), digestOf(record[1:sharedBytes])} // see recordHead
+}
+
 func (e *Edge) keep(u *ue) {
 	if u.keptAs != 0 {
 		e.records().Delete(records.Dismissed, uint64(u.keptAs))
@@ -121,15 +136,14 @@ func (e *Edge) keep(u *ue) {
 	case u.gone:
 	case u.isKeptByProxy():
 		e.describe(r, u)
-		switch coded := e.code(r); {
-		case bytes.Equal(coded, u.kept):
-			return
-		case u.kept != nil && bytes.HasPrefix(u.kept[1:], coded[1:r.sharedBytes]): // see recordHead
+		coded, last := e.code(r), u.kept
+		switch u.kept = digestsOf(coded, r.sharedBytes); {
+		case u.kept == last:
+		case u.kept.shared == last.shared:
 			e.proxy.RememberHere(e.now, u.phone, coded)
 		default:
 			e.proxy.Remember(e.now, u.phone, coded)
 		}
-		u.kept = append(u.kept[:0], e.keeper.coded...)
 	case u.conn == nil && u.ending != nil:
 		e.describe(r, u)
 		u.keptAs = u.tmsi
@@ -141,14 +155,14 @@ func (e *Edge) keepConn(c *connection) {
 	if c.closed {
 		return
 	}
-	if coded := e.code(e.describeConn(c)); !bytes.Equal(coded, c.kept) {
+	coded, last := e.code(e.describeConn(c)), c.kept
+	if c.kept = digestOf(coded); c.kept != last {
 		e.records().Put(records.Connection, uint64(c.AMF), coded)
-		c.kept = append(c.kept[:0], coded...)
 	}
 }
 
 func (e *Edge) unkeepConn(c *connection) {
-	if !c.closed && c.kept != nil {
+	if !c.closed && c.kept != 0 {
 		e.records().Delete(records.Connection, uint64(c.AMF))
 	}
 	c.closed = true

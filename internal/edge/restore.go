@@ -198,7 +198,7 @@ func (e heir) Inherit(now mono.Time, event *proxy.Event) {
 		e.searchFor(&r.context)
 	default:
 		u := e.adopt(event, r.context)
-		u.kept, u.lentTo = event.Data, e.proxy.LentTo(u.phone)
+		u.kept, u.lentTo = digestsOf(event.Data, r.sharedBytes), e.proxy.LentTo(u.phone)
 		if r.handover.isIncoming() {
 			e.resumeIncoming(u, r)
 		} else {
@@ -220,7 +220,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 		return nil
 	}
 	c.gnb, c.IDs, c.hasRANID, c.tunnels, c.relay = g, n2.IDs{AMF: id, RAN: r.ran}, r.hasRANID, r.tunnels, r.relay
-	c.kept = slices.Clone(e.records().Get(records.Connection, uint64(id)))
+	c.kept = digestOf(e.records().Get(records.Connection, uint64(id)))
 	e.connections[id] = c
 	if c.hasRANID {
 		g.connections[c.RAN] = c
