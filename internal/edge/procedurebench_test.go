@@ -227,7 +227,7 @@ type benchHost struct {
 	tunnel  netip.AddrPort
 	gnb     *nr.GNB
 	machine *pairtest.Machine
-	edge    *edge.Edge
+	edge    *Edge
 	socket  edgetest.Socket
 
 	fromCore, fromN3 []udp.Datagram
@@ -240,7 +240,7 @@ type benchHost struct {
 func (h *benchHost) Begin(m *pairtest.Machine, _ []pairtest.Output) {
 	h.require(h.edge == nil, "%v has taken over", m)
 	socket, cfg := h.Listen(h.id, func(d udp.Datagram) { h.fromCore = append(h.fromCore, d) })
-	e, err := edge.New(cfg, h, h)
+	e, err := edge.NewLanes(cfg, h, h, edge.LanesConfig{Crew: crew{}, Processors: *benchLanes, UEsPerLane: 1})
 	h.require(err == nil, "%v", err)
 	h.machine, h.edge, h.socket = m, e, socket
 	e.Retain(h.Now(), m.Store)
@@ -304,7 +304,7 @@ func (h *benchHost) turn() {
 	if h.dueAt = h.edge.Flush(now); h.edge.Waking() > 0 {
 		h.dueAt = now
 	}
-	h.edge.Proxy().KeepChanges()
+	h.edge.KeepChanges()
 	h.machine.Commit(pairtest.Output{Deliveries: h.deliveries})
 }
 

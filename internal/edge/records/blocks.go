@@ -122,9 +122,6 @@ func (b *blocks) wipe() {
 	clear(b.bytes)
 }
 
-// Bytes returns how much of the Memory has ever been needed.
-func (b *blocks) Bytes() int { return int(b.top) }
-
 // erase frees a block, and wipes the keys that it may have had.
 func (b *blocks) erase(block offset) {
 	b.setUse(block, unused)

@@ -62,6 +62,14 @@ func (s *Store) findMark() {
 	}
 }
 
+// Bytes returns how much of all the memories has been needed.
+func (s *Store) Bytes() (sum int) {
+	for _, each := range s.all {
+		sum += int(each.top)
+	}
+	return sum
+}
+
 // Spilled reports whether some Memory has been too small. The Store goes on, but the next process will find nothing.
 func (s *Store) Spilled() bool {
 	for _, each := range s.all {
