@@ -3,6 +3,7 @@ package edge_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -104,6 +105,27 @@ func TestACallMayLeaveLongAfterItsCommand(t *testing.T) {
 		r.requireWhole(p, hear)
 		r.requireExactBills()
 	}
+}
+
+// Bug 2683. The next target's spare displaced the one that the source had only just woken.
+func TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	r.commandEarly(p, r.b1, 100*ms)
+	core, edge := r.Topology.Node(federationtest.Other).Address, r.Topology.Node(r.b.id).Address
+	r.Drop = func(from, to netip.AddrPort) bool { return from == core && to != edge }
+	r.Await(second, "the UE reaches the target", func() bool { return p.Cell() == r.b1.GNB })
+	r.wait(50 * ms)
+	r.commandEarly(p, r.a1, 3*second)
+	r.Drop = nil
+	r.wait(500 * ms)
+	hangUp := r.call(p)
+	r.awaitArrival(p, r.a1)
+	hangUp()
+	r.requireWhole(p, hear)
+	r.requireExactBills()
+	r.requireNoLeak()
 }
 
 // OpenAirInterface's and PacketRusher's gNBs forward nothing, and the second sends no status transfer.

@@ -189,6 +189,7 @@ func (l *liveSession) latestAt(shard session.ShardID) session.Epoch {
 
 // openSpareForEdge opens a spare whose offer goes to the edge. The UE is still wherever it was, until that is woken.
 func (mb *mobility) openSpareForEdge(l *liveSession, g *GiveSecret) session.Epoch {
+	mb.keepWokenSpare(l, g)
 	was := l.whereabouts
 	l.whereabouts = g.At.Whereabouts
 	mb.openSpare(l, g.At.Shard, g.Request)
@@ -198,6 +199,15 @@ func (mb *mobility) openSpareForEdge(l *liveSession, g *GiveSecret) session.Epoc
 	}
 	l.sought = l.spare.Epoch
 	return l.spare.Epoch
+}
+
+// keepWokenSpare makes room for a handover's spare. If the source holds the last one, it has woken that, and its core's report is on the way.
+// It serves under that epoch until the UE leaves, so the spare becomes the grant and is not withdrawn.
+func (mb *mobility) keepWokenSpare(l *liveSession, g *GiveSecret) {
+	if mb.AtLevel(level.V6) && g.Held.Epoch == l.spare.Epoch && g.Edge != l.secrets.edge && g.At.Shard != l.spare.Target && !g.Rescue {
+		mb.withdraw(l, &l.grant)
+		l.grant, l.spare = l.spare, session.Grant{}
+	}
 }
 
 // withdrawStaleSpare follows the waking of an epoch. An edge of an earlier one may have fetched the secret of a later spare, and must not wake that.
