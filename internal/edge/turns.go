@@ -153,7 +153,7 @@ func (e *Edge) cue(u *ue, other mono.Time, lead time.Duration) {
 	switch age := e.now.Sub(other); {
 	case u.voice.awaitedBy != u.departure:
 		u.voice.awaitedBy = nil
-	case other == 0 || age <= closeBehind || age >= frameWait:
+	case other == 0 || age+lead <= closeBehind || age >= frameWait:
 		u.voice.awaitedBy = nil
 		e.promptly(&u.timer, lead, func() { e.commandNow(u) })
 	}
