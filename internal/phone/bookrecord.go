@@ -20,6 +20,7 @@ import (
 //	borrowed rise a count that names it, and has its unproven bytes; its place in the source's verdict
 //	lent rise     a count that names it, and has its bytes; those that are lost, gNB, round. Its kind says if it was borrowed.
 //	interval      a count that names its flow account, and has its first round; gNB. Its source follows, and the counts that its steps raise.
+//	stay          kind | the epoch, if a core has served it and may not have logged that
 const (
 	countEntry = iota + 1
 	flowAccountEntry
@@ -33,6 +34,7 @@ const (
 	upEntry
 	downEntry
 	ackedEntry
+	stayEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -45,6 +47,7 @@ type bookRecord struct {
 	borrowed     []riseMark // with no gNB
 	lent         []lentMark
 	interval     intervalMark
+	stayed       session.Epoch
 }
 
 // riseMark is a rise that was not proven. Its round counts from the edge's first process.
@@ -128,6 +131,9 @@ func (p *phone) appendBooks(w words) words {
 	for _, n := range p.usage.counts {
 		w = w.withCount(countEntry, &n.Count)
 	}
+	if p.stay.isRecent(p.now) {
+		w = w.with(stayEntry | uint64(p.stay.epoch)<<32)
+	}
 	w = p.wallet.appendFlowAccounts(w)
 	w = p.appendVerdicts(p.appendRises(w))
 	if p.flows == nil {
@@ -209,6 +215,8 @@ func readBooks(w words) (k bookRecord, sound bool) {
 		switch first := next(); byte(first) {
 		case countEntry:
 			k.counts = append(k.counts, reading(first))
+		case stayEntry:
+			k.stayed = session.Epoch(first >> 32)
 		case intervalEntry:
 			k.interval.account, k.interval.round, k.interval.gnb = count(first), next(), uint32(next())
 		case upEntry:

@@ -53,6 +53,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 		books.replay(from.Steps, from.Reopen)
 		p.inheritBorrowed(books.borrowed)
 		p.catchUp(&books)
+		p.recallStay(books.stayed)
 		p.inheritUnproven(books.rises, from.Reopen)
 		p.inheritLent(books.lent, from.Reopen)
 	}

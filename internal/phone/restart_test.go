@@ -92,3 +92,23 @@ func TestASuccessorGoesOnFromAReceiptThatALateVerdictHasProven(t *testing.T) {
 		t.Errorf("it goes on from %d bytes, and the home has %d", got, size*frames)
 	}
 }
+
+// Bug 2505.
+func TestASuccessorKnowsOfAStayThatBeganAfterItsCheckpoint(t *testing.T) {
+	c := newCaller(false, 0, farHost, 0)
+	p := c.phone
+	p.servedBy = federationtest.Plane.Shard()
+	p.outdate()
+	p.noteStay(&Event{Kind: Arrived, Stamp: Stamp{Node: p.node, Epoch: p.epoch}})
+	c.endTurn()
+
+	next := newCaller(false, 0, farHost, 0).beam
+	next.Remove(0)
+	i, err := next.Restore(c.now, Remains{State: c.state, TakenAt: c.now, Books: c.books}, federationtest.Plane.Core())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := next.phone(i).stay; got.epoch != p.epoch || got.core != federationtest.Plane.Core() {
+		t.Errorf("it knows of %+v", got)
+	}
+}

@@ -22,6 +22,16 @@ type stay struct {
 	from, until mono.Time // until is zero while it lasts
 }
 
+func (s *stay) isRecent(now mono.Time) bool { return s.epoch != 0 && now.Sub(s.from) < loggedWithin }
+
+// recallStay follows a restore. An epoch's checkpoint is taken before any core has answered, so only the books say that one has.
+func (p *phone) recallStay(served session.Epoch) {
+	if served == p.epoch {
+		p.noteStay(&Event{Kind: Arrived, Stamp: Stamp{Node: p.servedBy.Node(0), Epoch: served}})
+		p.noteStay(&Event{Kind: Left})
+	}
+}
+
 func (p *phone) noteStay(e *Event) {
 	s := &p.stay
 	switch {
@@ -41,5 +51,6 @@ func (p *phone) noteStay(e *Event) {
 	}
 	if e.Kind == Arrived {
 		*s = stay{e.Stamp.Epoch, e.Stamp.Node.Core(), p.now, 0}
+		p.noteBooks()
 	}
 }
