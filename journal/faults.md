@@ -1037,3 +1037,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2682 | A successor forgot the tunnels of a gNB whose association had ended before it had restored their UEs, so it billed the packets that this gNB then refused | Fixed: it keeps their owners for one round | `TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess` |
 | 2650 | 4,000 calls with `talk: 48%` on four processors: the pair was taken over there and back in 2.8 s. 34 UEs, all of one gNB of three, then had about 15 kB unbilled, which is their downlink of that time. No other UE had any. | **Open** | None |
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
+| 2506 | [A call that dies with its target edge, before any core serves it there, has no witness](histories-say-what-was-witnessed.md#left) | **Open** | Seed 2 of `TestHistoriesHaveJustTheDropsOfStruckHandovers/the_target_dies` |

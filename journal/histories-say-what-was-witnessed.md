@@ -96,5 +96,6 @@ The wrong guess was that a loss shows within two ticks. A gateway acknowledges a
 ## Left
 
 - Downlink that is lost at the end of a flow has no line, nor has what a dead gateway was sent. Neither leaves a gap in any numbers.
+- A target that loses its records just after Handover Notify takes a call's only witness with it (2506). A source that reported a UE unheard of for a second was tried. It did not find those, since the target had answered, and listed 36 false drops in 240 runs, where a cut-off target had served on.
 - A stop of a target that ends just before a conditional handover is executed is taken for a drop.
 - A native phone cannot tell its core's level. One that has left a node of 0.7.0 after a short stay repeats a report that such a node counts as malformed, every 16 s, until a newer one takes it.
