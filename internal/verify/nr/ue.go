@@ -305,6 +305,9 @@ func (u *UE) wake(kind ie.ConstSvcType) {
 	u.state, u.answering = requestingService, kind == ie.SvcType_MobileTermSvc
 	name := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_TMSI, AllOneBits: 15, AMFSetID: u.guti.AMFSetID, AMFPointer: u.guti.AMFPointer, TMSI5G: u.guti.TMSI5G}
 	open := nas.SvcReq{Ngksi: u.keySet(), SvcType: &ie.SvcType{Value: kind}, TMSI5GS: name}
+	if u.emergency && !u.answering && !u.Address.IsValid() { // it connects to ask for that session (TS 24.501 5.6.1.2)
+		open.SvcType.Value = ie.SvcType_EmergSvc
+	}
 	whole := open
 	whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
 	if kind == ie.SvcType_Data {
