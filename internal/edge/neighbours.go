@@ -45,7 +45,7 @@ const (
 	fetchWait    = time.Second
 	fetchRounds  = 12
 	silentRounds = 3
-	// An edge that has been missed for less than stallTakes may only be starved, and no UE gives up its session for that.
+	// An edge that has been missed for less than stallTakes may only be starved, and only an emergency caller gives up its session for that.
 	stallTakes = 6 * time.Second
 	// keepersWait is how long the first few edges have to name the one that has the UE.
 	keepersWait = 250 * time.Millisecond
@@ -163,7 +163,7 @@ func (e *Edge) endRound(f *fetch) {
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
 	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
-		slices.ContainsFunc(f.silent, e.mayBeStalled)
+		slices.ContainsFunc(f.silent, e.mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)
