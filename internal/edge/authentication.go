@@ -26,8 +26,11 @@ type challenge struct {
 // maxRefusals is how many are mended in one registration. A UE takes a cell for false after three in a row (TS 24.501 5.4.1.3.7).
 const maxRefusals = 2
 
+// authenticator is the authentication procedure (TS 24.501 5.4.1).
+type authenticator struct{ *Edge }
+
 // challenged takes the home's challenge.
-func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
+func (e *authenticator) challenged(u *ue, rand, autn [16]byte) {
 	switch r := u.registration; {
 	case r == nil:
 	case r.secured && r.standIns == 0 && r.visit == nil: // the attach has begun again. Its last keys protect the new challenge.
@@ -48,7 +51,7 @@ func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 }
 
 // authenticate puts a challenge to the UE.
-func (e *Edge) authenticate(u *ue, rand, autn [16]byte) {
+func (e *authenticator) authenticate(u *ue, rand, autn [16]byte) {
 	c := &u.registration.challenge
 	c.rand, c.autn, c.outdated = rand, autn, c.unanswered
 	ask := func() {
@@ -70,7 +73,7 @@ func (u *ue) answersChallenge() bool {
 }
 
 // rechallengeAnswered takes a protected message of a UE that has yet to get an address. Any other is a repeat of Security Mode Complete.
-func (e *Edge) rechallengeAnswered(u *ue, m nas.Message) {
+func (e *authenticator) rechallengeAnswered(u *ue, m nas.Message) {
 	switch m := m.(type) {
 	case *nas.AuthRsp:
 		if u.answersChallenge() {
@@ -83,7 +86,7 @@ func (e *Edge) rechallengeAnswered(u *ue, m nas.Message) {
 	}
 }
 
-func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {
+func (e *authenticator) authenticationAnswered(u *ue, m *nas.AuthRsp) {
 	if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != 16 {
 		e.rejectAuthentication(u)
 		return
@@ -92,12 +95,12 @@ func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: [16]byte(m.AuthRspParam.Res)})
 		return
 	}
-	e.awaitCore(u)
+	e.registrar.awaitCore(u)
 	e.proxy.Answer(e.now, u.phone, [16]byte(m.AuthRspParam.Res))
 }
 
 // authenticationFailed takes the UE's refusal of a challenge (TS 24.501 5.4.1.3.7).
-func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
+func (e *authenticator) authenticationFailed(u *ue, m *nas.AuthFailure) {
 	c := &u.registration.challenge
 	c.refusals++
 	switch cause, mendable := m.Cause5GMM.Value, c.refusals <= maxRefusals; {
@@ -117,17 +120,17 @@ func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
 }
 
 // resynchronise asks for a challenge whose SQN the SIM will take (TS 33.501 6.1.3.3).
-func (e *Edge) resynchronise(u *ue, auts [14]byte) {
+func (e *authenticator) resynchronise(u *ue, auts [14]byte) {
 	e.counters[Resynchronisations]++
 	if u.roamer {
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerResync, AUTS: auts})
 		return
 	}
-	e.awaitCore(u)
+	e.registrar.awaitCore(u)
 	e.proxy.Resync(e.now, u.phone, auts)
 }
 
-func (e *Edge) rejectAuthentication(u *ue) {
+func (e *authenticator) rejectAuthentication(u *ue) {
 	e.counters[AuthenticationsFailed]++
 	if e.lendStandIn(u) {
 		return

@@ -200,7 +200,7 @@ func (e *Edge) closed(c *connection) {
 	if c.gnb.connections[c.RAN] == c {
 		delete(c.gnb.connections, c.RAN)
 	}
-	e.releaseAtSource(c)
+	e.pathSwitcher.releaseAtSource(c)
 	e.part(c)
 	e.closeRelay(c)
 	if c.handedOver {

@@ -46,10 +46,10 @@ func (e *Edge) hearCore() (heard bool) {
 func (e *Edge) hear(u *ue, event *proxy.Event) {
 	switch event.Kind {
 	case proxy.Challenged:
-		e.challenged(u, event.RAND, event.AUTN)
+		e.authenticator.challenged(u, event.RAND, event.AUTN)
 	case proxy.Authenticated:
 		e.noteSubscriber(u, event.IMSI)
-		e.keyed(u, event.KAMF)
+		e.registrar.keyed(u, event.KAMF)
 	case proxy.Attached, proxy.Changed:
 		e.profileChanged(u, event)
 	case proxy.Ended:
@@ -67,7 +67,7 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 	case proxy.VoiceOrdered:
 		e.voiceOrdered(u, event.Edge, event.Voice)
 	case proxy.Texts:
-		e.tendSMS(u)
+		e.smsf.tendSMS(u)
 	case proxy.Prepared:
 		if u.isMovingIdle() {
 			e.sendIdle(u)
@@ -127,7 +127,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 		u.ending = nil
 		e.finish(u)
 	}
-	e.applyBar(u)
+	e.deregistrar.applyBar(u)
 	if u.gone {
 		return
 	}
@@ -137,7 +137,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 		u.sessionID, u.attached = event.Session, true
 		e.fetched(u)
 	}
-	e.acceptOnceReady(u)
+	e.registrar.acceptOnceReady(u)
 	e.resume(u)
 }
 
@@ -148,21 +148,21 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 		e.searchIfRenamed(u)
 		e.forget(u)
 	case u.registered && u.hasPhone && cause == session.CauseBarred:
-		e.shutOut(u)
+		e.deregistrar.shutOut(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
-		e.end(u, ending{cause: e.denial(u, cause)})
+		e.deregistrar.end(u, ending{cause: e.denial(u, cause)})
 	case u.registered:
-		e.end(u, ending{registerAgain: true})
+		e.deregistrar.end(u, ending{registerAgain: true})
 	case u.registration == nil:
 		e.forget(u) // a handover to this edge is off
 	case cause == session.CauseAuthentication:
-		e.rejectAuthentication(u)
+		e.authenticator.rejectAuthentication(u)
 	case cause == session.CauseBarred || cause == session.CauseUnknownSubscriber:
-		e.reject(u, refusal{cause: e.denial(u, cause)})
+		e.registrar.reject(u, refusal{cause: e.denial(u, cause)})
 	case cause == session.CauseBadSUCI && !u.roamer:
-		e.reject(u, refusal{cause: ie.Cause5GMM_IllegalUE})
+		e.registrar.reject(u, refusal{cause: ie.Cause5GMM_IllegalUE})
 	default:
-		e.reject(u, tryLater)
+		e.registrar.reject(u, tryLater)
 	}
 }
 

@@ -32,7 +32,7 @@ func (d *deliveries) every(now mono.Time) time.Duration {
 }
 
 // deliverInTurn takes a UE that is due a page or an SMS.
-func (e *Edge) deliverInTurn(u *ue) {
+func (e *smsFunction) deliverInTurn(u *ue) {
 	switch d := &e.deliveries; {
 	case u.pagedForSMS && u.conn != nil:
 		u.pagedForSMS = false
@@ -47,14 +47,14 @@ func (e *Edge) deliverInTurn(u *ue) {
 	}
 }
 
-func (e *Edge) takeTurn(u *ue) {
+func (e *smsFunction) takeTurn(u *ue) {
 	e.deliveries.take(e.now, e.deliveries.every(e.now)*e.sharers())
 	u.pagedForSMS = u.conn == nil
 	e.deliverSMS(u)
 }
 
 // tendDeliveries gives out the turns that are due.
-func (e *Edge) tendDeliveries() {
+func (e *smsFunction) tendDeliveries() {
 	d := &e.deliveries
 	if e.proxy.Yields() || e.timers.next() <= e.now {
 		d.holdBack(e.now)

@@ -10,8 +10,11 @@ import (
 	"baton/internal/model/session"
 )
 
+// deregistrar is the deregistration procedure, whichever side begins it (TS 24.501 5.5.2).
+type deregistrar struct{ *Edge }
+
 // deregistered takes a UE's own Deregistration Request (TS 24.501 5.5.2.2). Its address is given up, and its bill closed.
-func (e *Edge) deregistered(u *ue, m *nas.DeregReqUEOrig) {
+func (e *deregistrar) deregistered(u *ue, m *nas.DeregReqUEOrig) {
 	e.counters[Deregistrations]++
 	if !m.DeregType.Switchoff {
 		e.say(u, &nas.DeregAcceptUEOrig{})
@@ -27,7 +30,7 @@ type ending struct {
 }
 
 // end deregisters a UE from the network's side (TS 24.501 5.5.2.3). Its packets stop at once; an idle UE is paged to be told.
-func (e *Edge) end(u *ue, why ending) {
+func (e *deregistrar) end(u *ue, why ending) {
 	if u.ending != nil {
 		return
 	}
@@ -57,7 +60,7 @@ func (e *Edge) end(u *ue, why ending) {
 const barSettles = 500 * time.Millisecond
 
 // applyBar deregisters a UE that is shut out, or watches one whose emergency puts that off.
-func (e *Edge) applyBar(u *ue) {
+func (e *deregistrar) applyBar(u *ue) {
 	if e.isShutOut(u) {
 		e.ended(u, session.CauseBarred)
 	}
@@ -68,7 +71,7 @@ func (e *Edge) applyBar(u *ue) {
 
 // shutOut deregisters a barred UE, or calls it to that end. Its core stops its packets. Its session lasts until the UE has been told,
 // so that nobody else gets an address which it believes it has. Until then it moves and is restored as any other.
-func (e *Edge) shutOut(u *ue) {
+func (e *deregistrar) shutOut(u *ue) {
 	if u.ending != nil {
 		return
 	}
@@ -97,16 +100,16 @@ func (e *Edge) shutOut(u *ue) {
 // noteBar makes a UE's bar the reason for its end, if it is shut out and has no other.
 // The bar may have been lifted by the time that the UE hears of it, and a UE that is given its cause stays off. So the UE is told
 // to register again, and it is the home that refuses it.
-func (e *Edge) noteBar(u *ue) {
+func (e *deregistrar) noteBar(u *ue) {
 	if u.ending == nil && e.isShutOut(u) && e.now >= u.barStandsAt {
 		e.counters[Deregistrations]++
 		u.ending = &ending{registerAgain: true}
 	}
 }
 
-func (e *Edge) isToBeDismissed(u *ue) bool { return u.ending != nil || e.isShutOut(u) }
+func (e *deregistrar) isToBeDismissed(u *ue) bool { return u.ending != nil || e.isShutOut(u) }
 
-func (e *Edge) tellEnding(u *ue) {
+func (e *deregistrar) tellEnding(u *ue) {
 	const access3GPP = 1
 	request := &nas.DeregReqUETerm{DeregType: &ie.DeregType{ReregRequired: u.ending.registerAgain, AccessType: access3GPP}}
 	if u.ending.cause != 0 {

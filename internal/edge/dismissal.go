@@ -30,7 +30,7 @@ func (e *Edge) askOfDismissal(holder session.NodeID, name n2.TMSI) {
 
 func (e *Edge) dismissalAsked(asker session.NodeID, note *dismissalAsk) {
 	named := e.withName(note.name)
-	i := slices.IndexFunc(named, func(u *ue) bool { return e.isToBeDismissed(u) && !u.isGivenUp() && u.opensWith(note.pdu) })
+	i := slices.IndexFunc(named, func(u *ue) bool { return e.deregistrar.isToBeDismissed(u) && !u.isGivenUp() && u.opensWith(note.pdu) })
 	if i < 0 {
 		return
 	}

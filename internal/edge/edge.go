@@ -58,6 +58,14 @@ type Edge struct {
 	topology *federation.Topology
 	network  network
 
+	// Each of these procedures has its own methods and state, and the Edge for what they all share.
+	registrar     registrar
+	authenticator authenticator
+	deregistrar   deregistrar
+	smf           sessionManager
+	smsf          smsFunction
+	pathSwitcher  pathSwitcher
+
 	gnbs         []*gnb // in file order
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
@@ -83,7 +91,6 @@ type Edge struct {
 	search       search
 	openings     openings
 	entrance     entrance
-	deliveries   deliveries
 	census       census
 	budget       budget
 	plan         plan
@@ -97,10 +104,9 @@ type Edge struct {
 	keeper    keeper
 	inherited inheritance
 
-	registering, fetching int
-	visits                map[string]int // how many of each partner's subscribers are registering
-	counters              Counters
-	refusal               *Refusal
+	fetching int
+	counters Counters
+	refusal  *Refusal
 }
 
 // network is what the federation's file says of the standard access, in the forms that NGAP and NAS want.
@@ -130,7 +136,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 }
 
 func blank(cfg mesh.Config, out Output) *Edge {
-	return &Edge{
+	e := &Edge{
 		self: cfg.Credentials.Node, rand: cfg.Rand, out: out, serials: new(serials),
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
@@ -141,13 +147,16 @@ func blank(cfg mesh.Config, out Output) *Edge {
 		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},
 		callers:      map[session.Address]*ue{},
-		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 		bySubscriber: map[session.IMSI]*ue{},
 		search:       search{byName: map[n2.TMSI]*untold{}},
 		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]session.NodeID{}},
 		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},
 	}
+	e.registrar = registrar{Edge: e, visits: map[string]int{}}
+	e.authenticator, e.deregistrar, e.pathSwitcher = authenticator{e}, deregistrar{e}, pathSwitcher{e}
+	e.smf, e.smsf = sessionManager{e}, smsFunction{Edge: e}
+	return e
 }
 
 func (e *Edge) setProxy(p *proxy.Proxy, t *federation.Topology) {
@@ -199,7 +208,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.restoreSome()
 	}
 	admitAt := e.tendEntrance()
-	e.tendDeliveries()
+	e.smsf.tendDeliveries()
 	e.tellGateways()
 	e.tendSerials()
 	if now >= e.plan.askAt {
@@ -210,7 +219,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
 		if !e.hearCore() && !e.hasChanges() {
-			return min(next, e.inherited.dueAt(now), e.timers.next(), e.promptTimers.next(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
+			return min(next, e.inherited.dueAt(now), e.timers.next(), e.promptTimers.next(), e.plan.askAt, admitAt, e.smsf.deliveries.dueAt(now))
 		}
 	}
 }
@@ -253,7 +262,7 @@ func (e *Edge) fromGNB(g *gnb, m n2.Message) {
 	case *n2.InitialUEMessage:
 		e.initialMessage(g, m)
 	case *n2.PathSwitchRequest:
-		e.switchPath(g, m)
+		e.pathSwitcher.switchPath(g, m)
 	case *n2.HandoverFailure:
 		if c := e.named(g, n2.PartialIDs{AMF: &m.AMF}); c != nil && !c.hasRANID {
 			e.targetRefused(c, m.Cause)
@@ -300,7 +309,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 	switch m := m.(type) {
 	case *n2.UplinkNASTransport:
-		e.ueHeard(u.conn)
+		e.pathSwitcher.ueHeard(u.conn)
 		e.relocate(u, m.Location)
 		e.uplinkMessage(u, m.NAS)
 	case *n2.LocationReport:

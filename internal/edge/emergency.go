@@ -51,8 +51,8 @@ func (e *Edge) lendStandIn(u *ue) bool {
 	}
 	e.endVisit(r)
 	e.dropPhone(u)
-	e.awaitCoreFor(u, standInWait)
-	e.attach(u, proxy.Identity{IMSI: e.drawStandIn(&r.draw), Emergency: true})
+	e.registrar.awaitCoreFor(u, standInWait)
+	e.registrar.attach(u, proxy.Identity{IMSI: e.drawStandIn(&r.draw), Emergency: true})
 	return true
 }
 
@@ -79,10 +79,10 @@ func (e *Edge) drawStandIn(d *draw) (imsi session.IMSI) {
 func (e *Edge) registerAfresh(u *ue, m *nas.RegReq) {
 	c := u.conn
 	e.leaveGNB(u)
-	e.dropSessions(u, session.AllNetworks)
+	e.smf.dropSessions(u, session.AllNetworks)
 	u.conn, c.ue = nil, nil
 	e.forget(u)
-	e.register(c, n2.Cell(u.cell), m)
+	e.registrar.register(c, n2.Cell(u.cell), m)
 }
 
 // offerServices completes a Registration Accept (TS 24.501 9.11.3.5, 9.11.3.6).
@@ -106,7 +106,7 @@ func (e *Edge) isShutOut(u *ue) bool {
 
 // watchBar deregisters a barred UE once its emergency is over. That is only a silence, which no message marks.
 func (e *Edge) watchBar(u *ue) {
-	if !u.barred || u.emergencyOnly || e.isToBeDismissed(u) {
+	if !u.barred || u.emergencyOnly || e.deregistrar.isToBeDismissed(u) {
 		return
 	}
 	e.promptly(&u.barWatch, barWatchEvery, func() {

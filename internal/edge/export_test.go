@@ -95,7 +95,7 @@ func (e *Edge) holds() string {
 			due++
 		}
 	}
-	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone) + len(e.bySubscriber), len(e.byTMSI), timers, due, len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed) + e.records().Len(records.FormerTunnel)}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone) + len(e.bySubscriber), len(e.byTMSI), timers, due, len(e.fetches), e.registrar.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed) + e.records().Len(records.FormerTunnel)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}

@@ -105,7 +105,7 @@ func (e *Edge) answerStranger(c *connection, m *n2.InitialUEMessage) {
 	claimed, _ := parseMM(unverified(m.NAS))
 	switch claimed := claimed.(type) {
 	case *nas.RegReq:
-		e.register(c, m.Cell, claimed)
+		e.registrar.register(c, m.Cell, claimed)
 		return
 	case *nas.SvcReq:
 		e.transport(c, e.plain(&nas.SvcRej{Cause5GMM: mmCause(ie.Cause5GMM_UEIdCannotBeDerivedByTheNw)}))
@@ -164,16 +164,16 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 	e.connect(u, c)
 	u.sms.reconnects()
 	e.steer(u)
-	e.noteBar(u)
+	e.deregistrar.noteBar(u)
 	switch m := first.(type) {
 	case *nas.RegReq:
 		kind := m.RegType5GS.Value
 		c.onlyUpdates = !m.RegType5GS.FOR_Pending && (kind == ie.RegType_PeriodicRegUpdating || kind == ie.RegType_MobilityRegUpdating)
-		e.updateRegistration(u, m)
+		e.registrar.updateRegistration(u, m)
 	case *nas.SvcReq:
 		e.serviceRequested(u, m)
 	case *nas.DeregReqUEOrig:
-		e.deregistered(u, m)
+		e.deregistrar.deregistered(u, m)
 	}
 }
 
@@ -211,7 +211,7 @@ func (s *security) openFirst(pdu []byte) nas.Message {
 // uplinkMessage takes a later NAS message of a connection.
 func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	if u.registration != nil && !u.registration.secured {
-		e.beforeSecurity(u, pdu)
+		e.registrar.beforeSecurity(u, pdu)
 		return
 	}
 	// From here on all is protected and ciphered (TS 24.501 4.4.4.3, 4.4.5).
@@ -243,7 +243,7 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	e.failDeparture(u, n2.OtherProcedure) // the target's copy of the context is out of date from here
 	u.security.uplink = after.uplink
 	if u.security.usedUp() {
-		e.end(u, ending{registerAgain: true})
+		e.deregistrar.end(u, ending{registerAgain: true})
 	}
 	if m != nil {
 		cause = e.secureMessage(u, m)
@@ -261,12 +261,12 @@ func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
 	switch m := m.(type) {
 	case *nas.DeregReqUEOrig:
 		if m.DeregType.Switchoff {
-			e.deregistered(u, m)
+			e.deregistrar.deregistered(u, m)
 		}
 	case *nas.ULNASTransport:
 		switch inner := m.PayloadCntr.Contents; {
 		case m.PayloadCntrType.Value == ie.PayloadCntrType_SMS:
-			e.hearCrossedSMS(u, inner)
+			e.smsf.hearCrossedSMS(u, inner)
 		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq:
 			e.noteTarget(u.conn, &crossedNote{pdu}) // it may be an emergency caller's
 		}
@@ -294,7 +294,7 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 	case *nas.Status5GMM:
 		return 0
 	case *nas.DeregReqUEOrig:
-		e.deregistered(u, m)
+		e.deregistrar.deregistered(u, m)
 		return 0
 	case *nas.DeregAcceptUETerm: // also of a request that an unbar or a restart has overtaken
 		e.forgetBecause(u, n2.Deregistered)
@@ -305,7 +305,7 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 		return 0
 	}
 	if !u.registered {
-		e.rechallengeAnswered(u, m)
+		e.authenticator.rechallengeAnswered(u, m)
 		return 0
 	}
 	c := u.conn
@@ -316,18 +316,18 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 	}
 	switch m := m.(type) {
 	case *nas.RegReq:
-		e.updateRegistration(u, m)
+		e.registrar.updateRegistration(u, m)
 	case *nas.RegComplete:
-		e.nameTaken(u, accepting)
-		if onlyUpdates && u.conn == c && e.needsNoConnection(u) {
+		e.registrar.nameTaken(u, accepting)
+		if onlyUpdates && u.conn == c && e.registrar.needsNoConnection(u) {
 			e.release(c, n2.NormalRelease)
 		}
 	case *nas.CfgUpdateComplete:
-		e.nameTaken(u, renaming)
+		e.registrar.nameTaken(u, renaming)
 	case *nas.SvcReq:
 		e.serviceRequested(u, m)
 	case *nas.ULNASTransport:
-		e.payload(u, m)
+		e.smf.payload(u, m)
 	default:
 		return ie.Cause5GMM_MsgTypeNotCompatibleWithTheProtState
 	}

@@ -191,7 +191,7 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 	case *crossedNote:
 		e.takeCrossed(u, note.pdu)
 	case *smsAnswerNote:
-		e.takeSMSAnswerNote(u, note)
+		e.smsf.takeSMSAnswerNote(u, note)
 	case *forwardedNote:
 		e.deliverForwarded(u.target(), note)
 	case *missedNote:

@@ -73,7 +73,9 @@ func (e *Edge) apply(c *connection, m *n2.InitialUEMessage) {
 	}
 }
 
-func (e *Edge) mayAdmit() bool { return e.entrance.allows(e.now) && e.registering < maxRegistering }
+func (e *Edge) mayAdmit() bool {
+	return e.entrance.allows(e.now) && e.registrar.registering < maxRegistering
+}
 
 func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
 	c.applicant = nil
@@ -86,7 +88,7 @@ func (e *Edge) turnAway(c *connection) {
 	const unit, mostUnits = 2 * time.Second, 31 // TS 24.008 10.5.7.4
 	q := &e.entrance
 	q.bookedTo = min(max(q.bookedTo, e.now.Add(queueWait)).Add(returnEvery), e.now.Add(mostUnits*unit))
-	m := e.rejection(refusal{cause: ie.Cause5GMM_Congestion})
+	m := e.registrar.rejection(refusal{cause: ie.Cause5GMM_Congestion})
 	m.T3346Value = &ie.GPRSTimer2{Value: uint8(q.bookedTo.Sub(e.now) / unit)}
 	e.transport(c, e.plain(m))
 	e.release(c, n2.NormalRelease)

@@ -22,7 +22,7 @@ func (p *pace) take(now mono.Time, every time.Duration) {
 // Behind says that the host has left input for its next turn. Until then the edge admits one registration at most, and it holds back SMS.
 func (e *Edge) Behind(now mono.Time) {
 	e.entrance.nextAt = max(e.entrance.nextAt, now)
-	e.deliveries.holdBack(now)
+	e.smsf.deliveries.holdBack(now)
 }
 
 // Waited returns for how long the oldest timer or message from another edge has. It leaves out UEs that wake, which can wait.

@@ -44,10 +44,10 @@ func (e *Edge) takeN3(now mono.Time, from netip.AddrPort, datagram []byte, c *co
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
 		c.gnb.path.heardUplink = true
-		e.ueHeard(c)
+		e.pathSwitcher.ueHeard(c)
 		e.uplink(c, n, m.Payload)
 	default:
-		e.uplinkFromAnother(c, n, from.Addr(), m.Payload)
+		e.pathSwitcher.uplinkFromAnother(c, n, from.Addr(), m.Payload)
 	}
 }
 

@@ -43,8 +43,15 @@ const coreWait = 12 * time.Second
 // noKeySet is the ngKSI of a UE that has no security context (TS 24.501 9.11.3.32).
 const noKeySet = 7
 
+// registrar is the registration procedure, with the identification and the security mode control in it (TS 24.501 5.5.1).
+type registrar struct {
+	*Edge
+	registering int            // how many UEs are in it
+	visits      map[string]int // and how many of each partner's subscribers
+}
+
 // register takes a Registration Request from a UE that the edge does not know, or cannot verify.
-func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
+func (e *registrar) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 	u := &ue{registration: &registration{}}
 	u.cell = session.Cell(cell)
 	e.registering++
@@ -74,14 +81,14 @@ func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 	}
 }
 
-func (e *Edge) identify(u *ue) {
+func (e *registrar) identify(u *ue) {
 	ask := func() { e.say(u, &nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}) }
 	e.begin(u, identifying, ask, func() { e.forget(u) })
 }
 
 // beforeSecurity takes a message from a UE that does not yet use this edge's security context. Only those that
 // TS 24.501 4.4.4.3 lists are taken unprotected, and each only as the answer that is awaited.
-func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
+func (e *registrar) beforeSecurity(u *ue, pdu []byte) {
 	if u.procedure == securing {
 		if plain, ok := u.security.open(pdu); ok {
 			m, _ := parseMM(plain)
@@ -98,12 +105,12 @@ func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
 		}
 	case *nas.AuthRsp:
 		if u.answersChallenge() {
-			e.authenticationAnswered(u, m)
+			e.authenticator.authenticationAnswered(u, m)
 			return
 		}
 	case *nas.AuthFailure:
 		if u.answersChallenge() {
-			e.authenticationFailed(u, m)
+			e.authenticator.authenticationFailed(u, m)
 			return
 		}
 	case *nas.SecModeRej:
@@ -121,7 +128,7 @@ func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
 	e.counters[NASRefused]++
 }
 
-func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
+func (e *registrar) identified(u *ue, identity *ie.MobileId5GS) {
 	name, cause := readSUCI(identity)
 	switch partner := e.partnerFor(identity); {
 	case cause != 0:
@@ -138,21 +145,21 @@ func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
 }
 
 // attach begins the core's part of a registration.
-func (e *Edge) attach(u *ue, who proxy.Identity) {
+func (e *registrar) attach(u *ue, who proxy.Identity) {
 	u.registration.identity = who
 	e.setPhone(u, e.proxy.Register(e.now, who, u.cell))
 }
 
-func (e *Edge) awaitCore(u *ue) { e.awaitCoreFor(u, coreWait) }
+func (e *registrar) awaitCore(u *ue) { e.awaitCoreFor(u, coreWait) }
 
-func (e *Edge) awaitCoreFor(u *ue, wait time.Duration) {
+func (e *registrar) awaitCoreFor(u *ue, wait time.Duration) {
 	u.procedure = awaitingCore
 	e.touch(u)
 	e.after(&u.timer, wait, func() { e.reject(u, tryLater) })
 }
 
 // keyed starts Security Mode Control with the key that the core has given (TS 24.501 5.4.2).
-func (e *Edge) keyed(u *ue, kamf [32]byte) {
+func (e *registrar) keyed(u *ue, kamf [32]byte) {
 	if u.registration == nil || u.registration.keyed && !u.registration.rekeying {
 		return
 	}
@@ -164,7 +171,7 @@ func (e *Edge) keyed(u *ue, kamf [32]byte) {
 	e.secure(u)
 }
 
-func (e *Edge) secure(u *ue) {
+func (e *registrar) secure(u *ue) {
 	command := u.securityModeCommand()
 	command.Additional5GSecInfo = &ie.Additional5GSecInfo{RINMR: true}
 	ask := func() {
@@ -183,7 +190,7 @@ func (x *context) securityModeCommand() *nas.SecModeCmd {
 	}
 }
 
-func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {
+func (e *registrar) securityModeAnswered(u *ue, m nas.Message) {
 	complete, ok := m.(*nas.SecModeComplete)
 	if !ok {
 		e.counters[AuthenticationsFailed]++
@@ -206,7 +213,7 @@ func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {
 }
 
 // acceptOnceReady completes a registration that has both its security and its address, whichever came last.
-func (e *Edge) acceptOnceReady(u *ue) {
+func (e *registrar) acceptOnceReady(u *ue) {
 	if u.registration == nil || !u.registration.secured || u.address == 0 {
 		return
 	}
@@ -223,7 +230,7 @@ func (e *Edge) acceptOnceReady(u *ue) {
 	e.followPlan(u)
 }
 
-func (e *Edge) endRegistration(u *ue) {
+func (e *registrar) endRegistration(u *ue) {
 	if u.registration != nil {
 		e.endVisit(u.registration)
 		u.registration = nil
@@ -233,14 +240,14 @@ func (e *Edge) endRegistration(u *ue) {
 
 // updateRegistration takes a Registration Request that the UE's context has verified: a periodic one, one for mobility, or
 // an initial one on a connection that is secured already (TS 24.501 5.5.1.2, 5.5.1.3). The core hears nothing of it.
-func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
+func (e *registrar) updateRegistration(u *ue, m *nas.RegReq) {
 	initial, emergency := m.RegType5GS.Value == ie.RegType_InitialReg, m.RegType5GS.Value == ie.RegType_EmergReg
 	switch {
 	case emergency && (u.ending != nil || !e.topology.HasEmergency()) && !u.conn.secured:
 		e.registerAfresh(u, m)
 		return
 	case u.ending != nil:
-		e.tellEnding(u)
+		e.deregistrar.tellEnding(u)
 		return
 	case initial && u.emergencyOnly, !u.takeCapabilities(m): // it has to prove a subscriber who is not barred, or agree on algorithms
 		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw})
@@ -254,9 +261,9 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	accept := &nas.RegAccept{}
 	if initial || emergency {
 		u.emergencyOnly = emergency
-		e.dropSessions(u, session.AllNetworks)
+		e.smf.dropSessions(u, session.AllNetworks)
 	}
-	accept.PDUSessStatus = e.compareSessions(u, m.PDUSessStatus)
+	accept.PDUSessStatus = e.smf.compareSessions(u, m.PDUSessStatus)
 	accept.PDUSessReactivationResult = u.sessions.notReactivated(m.UplinkDataStatus)
 	e.accept(u, accept, u.sessions.listed(m.UplinkDataStatus)|u.waiting)
 }
@@ -276,7 +283,7 @@ func (x *context) takeCapabilities(m *nas.RegReq) bool {
 }
 
 // accept sends Registration Accept, with a new 5G-GUTI.
-func (e *Edge) accept(u *ue, m *nas.RegAccept, activate session.Networks) {
+func (e *registrar) accept(u *ue, m *nas.RegAccept, activate session.Networks) {
 	const access3GPP = 1
 	n := &e.network
 	e.rename(u)
@@ -321,7 +328,7 @@ func (n *network) guti(tmsi n2.TMSI) *ie.MobileId5GS {
 }
 
 // nameTaken takes the answer to a procedure that gave the UE a new 5G-GUTI.
-func (e *Edge) nameTaken(u *ue, p procedure) {
+func (e *registrar) nameTaken(u *ue, p procedure) {
 	if u.procedure != p {
 		return
 	}
@@ -333,7 +340,7 @@ func (e *Edge) nameTaken(u *ue, p procedure) {
 
 // needsNoConnection reports whether the network has nothing for a UE that has only updated its registration. That UE waits to be
 // released, and after 10 s leaves without a word (T3540, TS 24.501 5.3.1.3).
-func (e *Edge) needsNoConnection(u *ue) bool {
+func (e *registrar) needsNoConnection(u *ue) bool {
 	hasSMS := u.sms.open || u.sms.allowed && u.hasPhone && e.proxy.NextLetter(u.phone) != nil
 	return u.procedure == noProcedure && u.conn.tunnels.open() == 0 && u.waiting == 0 && !hasSMS && !u.inHandover()
 }
@@ -347,7 +354,7 @@ type refusal struct {
 var tryLater = refusal{cause: ie.Cause5GMM_Congestion, backOff: true}
 
 // reject ends a registration, unless it is for an emergency and can go on without authentication.
-func (e *Edge) reject(u *ue, why refusal) {
+func (e *registrar) reject(u *ue, why refusal) {
 	if e.lendStandIn(u) {
 		return
 	}
@@ -359,7 +366,7 @@ func (e *Edge) reject(u *ue, why refusal) {
 	e.forget(u)
 }
 
-func (e *Edge) rejection(why refusal) *nas.RegRej {
+func (e *registrar) rejection(why refusal) *nas.RegRej {
 	const leastBackOff, backOffs = 2, 14 // in units of 2 s
 	m := &nas.RegRej{Cause5GMM: mmCause(why.cause)}
 	if why.backOff {

@@ -135,8 +135,8 @@ func (e *Edge) notActivated(u *ue, n session.Network) {
 	e.proxy.NoteRefusal(e.now, u.phone, session.CauseGNBResources)
 	e.closeTunnels(c, n.Set())
 	if request != nil {
-		e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: request.transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
-		e.releaseSession(u, n, 0, cause)
+		e.say(u, e.smf.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: request.transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		e.smf.releaseSession(u, n, 0, cause)
 		return
 	}
 	e.discardWaiting(u, n.Set()) // or the gNB would be asked again at once

@@ -83,15 +83,15 @@ func (e *Edge) awaitAnswer(u *ue) {
 		e.finish(u)
 		switch p {
 		case identifying:
-			e.identify(u)
+			e.registrar.identify(u)
 		case authenticating:
-			e.authenticate(u, u.registration.challenge.rand, u.registration.challenge.autn)
+			e.authenticator.authenticate(u, u.registration.challenge.rand, u.registration.challenge.autn)
 		case securing:
-			e.secure(u)
+			e.registrar.secure(u)
 		case accepting:
-			e.accept(u, &nas.RegAccept{}, 0)
+			e.registrar.accept(u, &nas.RegAccept{}, 0)
 		case releasingSession:
-			command := e.releaseCommand(u.about, u.releaseAs)
+			command := e.smf.releaseCommand(u.about, u.releaseAs)
 			e.begin(u, p, func() { e.say(u, command) }, func() { e.resume(u) })
 		default: // whatever is still due
 			e.resume(u)
@@ -126,13 +126,13 @@ func (e *Edge) resumeUnowned(r *connectionRecord) {
 func (e *Edge) resumeRegistration(r *connectionRecord) {
 	u := &ue{context: r.ue.context, registration: r.registration}
 	u.address = 0
-	e.registering++
+	e.registrar.registering++
 	e.recall(u, r.ue)
 	e.resumeConn(u, r)
 	e.touch(u)
 	v := u.registration.visit
 	if v != nil {
-		e.visits[v.partner]++
+		e.registrar.visits[v.partner]++
 	}
 	switch {
 	case u.procedure == identifying, u.procedure == authenticating && v != nil:
@@ -154,14 +154,14 @@ func (e *Edge) attachAgain(u *ue) {
 	case r.standIns > 0: // its home may still be lending the last
 		r.standIns--
 		if !e.lendStandIn(u) {
-			e.reject(u, tryLater)
+			e.registrar.reject(u, tryLater)
 		}
 	case v != nil && r.identity.IMSI == session.IMSI{}:
 		v.number = e.newRequestNumber(u.conn)
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: v.suci})
 	default:
-		e.awaitCore(u)
-		e.attach(u, r.identity)
+		e.registrar.awaitCore(u)
+		e.registrar.attach(u, r.identity)
 	}
 }
 

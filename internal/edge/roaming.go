@@ -45,11 +45,11 @@ func (e *Edge) beginVisit(u *ue, p *federation.Partner, id *ie.MobileId5GS, outp
 	node := e.proxy.AnyGroundNode(e.now)
 	switch {
 	case !ok:
-		e.reject(u, refusal{cause: ie.Cause5GMM_InvalidMandatoryInfo})
-	case node == 0 || e.visits[p.Name] >= maxRegistering/2/len(e.topology.Partners):
-		e.reject(u, tryLater)
+		e.registrar.reject(u, refusal{cause: ie.Cause5GMM_InvalidMandatoryInfo})
+	case node == 0 || e.registrar.visits[p.Name] >= maxRegistering/2/len(e.topology.Partners):
+		e.registrar.reject(u, tryLater)
 	default:
-		e.visits[p.Name]++
+		e.registrar.visits[p.Name]++
 		u.roamer = true
 		u.registration.visit = &visit{partner: p.Name, suci: suci, node: node, number: e.newRequestNumber(u.conn)}
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: suci})
@@ -58,7 +58,7 @@ func (e *Edge) beginVisit(u *ue, p *federation.Partner, id *ie.MobileId5GS, outp
 
 func (e *Edge) endVisit(r *registration) {
 	if r.visit != nil {
-		e.visits[r.visit.partner]--
+		e.registrar.visits[r.visit.partner]--
 		r.visit = nil
 	}
 }
@@ -82,7 +82,7 @@ func (e *Edge) askGround(u *ue, m peer.AskRoaming) {
 	v := u.registration.visit
 	m.Partner, m.Number = v.partner, v.number
 	v.awaits, v.rand = m.Step, m.RAND
-	e.awaitCoreFor(u, groundWait)
+	e.registrar.awaitCoreFor(u, groundWait)
 	e.proxy.AskRoaming(e.now, v.node, &m)
 }
 
@@ -103,7 +103,7 @@ func (e *Edge) groundAnswered(from session.NodeID, m *peer.Roaming) {
 		return
 	}
 	v.awaits = 0
-	e.awaitCore(u)
+	e.registrar.awaitCore(u)
 	switch {
 	case m.Cause != session.CauseNone:
 		e.ended(u, m.Cause)
@@ -111,8 +111,8 @@ func (e *Edge) groundAnswered(from session.NodeID, m *peer.Roaming) {
 		e.proxy.Answer(e.now, u.phone, m.RESStar)
 	case m.Step == peer.PartnerConfirm:
 		v.kamf = m.KAMF
-		e.attach(u, proxy.Identity{IMSI: m.IMSI, Emergency: u.emergencyOnly})
+		e.registrar.attach(u, proxy.Identity{IMSI: m.IMSI, Emergency: u.emergencyOnly})
 	default:
-		e.authenticate(u, m.RAND, m.AUTN)
+		e.authenticator.authenticate(u, m.RAND, m.AUTN)
 	}
 }

@@ -30,7 +30,7 @@ func (e *Edge) page(u *ue) {
 	var try func()
 	try = func() {
 		switch {
-		case !e.isToBeDismissed(u) && (e.isWaking(u) || e.isLateToMove(u)):
+		case !e.deregistrar.isToBeDismissed(u) && (e.isWaking(u) || e.isLateToMove(u)):
 		case tries == pagingTries:
 			e.unreachable(u)
 			return
@@ -38,7 +38,7 @@ func (e *Edge) page(u *ue) {
 			tries++
 			e.callFor(u, tries)
 		}
-		e.start(&u.paging, pagingWait, try, e.isToBeDismissed(u))
+		e.start(&u.paging, pagingWait, try, e.deregistrar.isToBeDismissed(u))
 	}
 	try()
 }
@@ -47,7 +47,7 @@ func (e *Edge) page(u *ue) {
 // and the last by all the federation's. So is the second, for a UE that is to be dismissed.
 // Each also goes by the other satellite, while the UE's cell is between two.
 func (e *Edge) callFor(u *ue, try int) {
-	names := &pageNote{u.tmsi, u.formerTMSI, e.isToBeDismissed(u)}
+	names := &pageNote{u.tmsi, u.formerTMSI, e.deregistrar.isToBeDismissed(u)}
 	onlyLast := try == 1 && u.lastGNB != nil && u.lastGNB.association != nil
 	for _, g := range e.gnbs {
 		if !onlyLast || g == u.lastGNB {
@@ -112,11 +112,11 @@ func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq) {
 		return
 	}
 	if u.ending != nil {
-		e.tellEnding(u)
+		e.deregistrar.tellEnding(u)
 		return
 	}
 	e.counters[ServiceRequests]++
-	accept := &nas.SvcAccept{PDUSessStatus: e.compareSessions(u, m.PDUSessStatus)}
+	accept := &nas.SvcAccept{PDUSessStatus: e.smf.compareSessions(u, m.PDUSessStatus)}
 	accept.PDUSessReactivationResult = u.sessions.notReactivated(m.UplinkDataStatus)
 	activate := u.sessions.listed(m.UplinkDataStatus) | u.waiting
 	if wasPaged && activate == 0 { // another edge may have paged it, and still have the packet
@@ -195,7 +195,7 @@ func (e *Edge) admission(u *ue) n2.Admission {
 
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
-	defer e.tendSMS(u)
+	defer e.smsf.tendSMS(u)
 	if u.gone || !u.registered || u.conn == nil || u.inHandover() || !u.maySeal() {
 		return
 	}
@@ -205,13 +205,13 @@ func (e *Edge) resume(u *ue) {
 	if u.procedure != noProcedure {
 		return
 	}
-	switch n, cause := e.releaseDue(u); {
+	switch n, cause := e.smf.releaseDue(u); {
 	case u.ending != nil:
-		e.tellEnding(u)
+		e.deregistrar.tellEnding(u)
 	case e.isShutOut(u):
 		e.ended(u, session.CauseBarred)
 	case cause != 0:
-		e.releaseSession(u, n, 0, cause)
+		e.smf.releaseSession(u, n, 0, cause)
 	case e.activateWaiting(u):
 	case u.tmsi != u.formerTMSI:
 		command := &nas.CfgUpdateCmd{CfgUpdateInd: &ie.CfgUpdateInd{ACK: true}, GUTI5G: e.network.guti(u.tmsi)}

@@ -22,8 +22,11 @@ import (
 
 // Session management (TS 24.501 6). pdusession.go has what a session is, and resources.go what it has at a gNB.
 
+// sessionManager is the establishment and the release of PDU sessions (TS 24.501 6.3.3, 6.4.1, 6.4.3).
+type sessionManager struct{ *Edge }
+
 // compareSessions drops the sessions that the UE says it does not have, and returns the edge's own list (TS 24.501 5.6.1.4).
-func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatus {
+func (e *sessionManager) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatus {
 	if theirs == nil {
 		return nil
 	}
@@ -37,7 +40,7 @@ func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatu
 }
 
 // whyNotServed returns the 5GSM cause for which the core would carry none of a UE's packets on a network, or zero.
-func (e *Edge) whyNotServed(u *ue, n session.Network) uint8 {
+func (e *sessionManager) whyNotServed(u *ue, n session.Network) uint8 {
 	switch {
 	case u.service.FreeDestinations || e.topology.HasEmergency() || n == session.IMS && u.service.Voice:
 	case !u.service.Voice && !u.service.Data:
@@ -75,9 +78,9 @@ func nasRate(bitsPerS uint64) *ie.SessAMBR {
 }
 
 // payload takes an UL NAS TRANSPORT (TS 24.501 5.4.5.2). Only session management and SMS are served.
-func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
+func (e *sessionManager) payload(u *ue, m *nas.ULNASTransport) {
 	if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
-		e.hearSMS(u, m.PayloadCntr.Contents)
+		e.smsf.hearSMS(u, m.PayloadCntr.Contents)
 		return
 	}
 	if m.PayloadCntrType.Value != ie.PayloadCntrType_N1SMInfo {
@@ -124,7 +127,7 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 func smCause(value uint8) *ie.Cause5GSM { return &ie.Cause5GSM{Value: value} }
 
 // wrapped puts a session management message in a DL NAS TRANSPORT.
-func (e *Edge) wrapped(id uint8, m nas.Message) *nas.DLNASTransport {
+func (e *sessionManager) wrapped(id uint8, m nas.Message) *nas.DLNASTransport {
 	return &nas.DLNASTransport{
 		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo},
 		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: e.plain(m)},
@@ -133,7 +136,7 @@ func (e *Edge) wrapped(id uint8, m nas.Message) *nas.DLNASTransport {
 }
 
 // establish is PDU session establishment (TS 24.501 6.4.1, TS 23.502 4.3.2.2).
-func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) {
+func (e *sessionManager) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) {
 	id, network := n2.SessionID(m.PDUSessId), e.networkAskedFor(outer)
 	if pending := u.conn.establishing[network]; pending != nil && pending.id == m.PDUSessId && pending.transaction == m.PTI {
 		return // a repeat, which has crossed the accept
@@ -194,7 +197,7 @@ func (n *network) isSlice(asked *ie.SNSSAI) bool {
 }
 
 // returnRequest sends a request for a slice that the UE is not allowed back to it (TS 24.501 5.4.5.2.5).
-func (e *Edge) returnRequest(u *ue, outer *nas.ULNASTransport, id uint8) {
+func (e *sessionManager) returnRequest(u *ue, outer *nas.ULNASTransport, id uint8) {
 	e.counters[SessionsRejected]++
 	e.say(u, &nas.DLNASTransport{
 		PayloadCntrType: outer.PayloadCntrType, PayloadCntr: &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: outer.PayloadCntr.Contents},
@@ -204,7 +207,7 @@ func (e *Edge) returnRequest(u *ue, outer *nas.ULNASTransport, id uint8) {
 }
 
 // acceptSession asks the gNB for a new session's resources, and has it pass the accept on.
-func (e *Edge) acceptSession(u *ue, network session.Network, m *sessionRequest) {
+func (e *sessionManager) acceptSession(u *ue, network session.Network, m *sessionRequest) {
 	const lowestPrecedence = 255
 	n, s := &e.network, &u.sessions[network]
 	everything := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: 1, Contents: ie.PacketFilterContents{MatchAll: true, RemoteAddr: "any", LocalAddr: "any"}}
@@ -231,7 +234,7 @@ func (e *Edge) acceptSession(u *ue, network session.Network, m *sessionRequest) 
 }
 
 // networkAskedFor returns the network of a request for a session.
-func (e *Edge) networkAskedFor(m *nas.ULNASTransport) session.Network {
+func (e *sessionManager) networkAskedFor(m *nas.ULNASTransport) session.Network {
 	switch {
 	case isEmergencyRequest(m) && e.topology.HasEmergency():
 		return session.SOS
@@ -251,7 +254,7 @@ type configured struct {
 }
 
 // configured tells a session with an address of its own only of the DNS servers that it can reach.
-func (e *Edge) configured(accept *nas.PDUSessEstAccept, n session.Network, ipcp []byte) configured {
+func (e *sessionManager) configured(accept *nas.PDUSessEstAccept, n session.Network, ipcp []byte) configured {
 	t, access := e.topology, &e.network.access
 	m := configured{PDUSessEstAccept: accept, dnn: access.DNN, mtu: access.MTU, dns: access.DNS, ipcp: ipcp}
 	if n == session.Internet || !t.HasIMS() {
@@ -289,7 +292,7 @@ func (m configured) MarshalBinary() ([]byte, error) {
 }
 
 // whyNoSession returns the 5GSM cause for which a request is refused, or zero.
-func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) uint8 {
+func (e *sessionManager) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) uint8 {
 	kind := cmp.Or(m.PDUSessType, &ie.PDUSessType{Value: ie.PDUSessType_IPv4}).Value
 	network := e.networkAskedFor(outer)
 	emergency := network == session.SOS
@@ -321,7 +324,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 }
 
 // refusalOf returns what a subscriber's history says of a cause from whyNoSession.
-func (e *Edge) refusalOf(u *ue, cause uint8) session.Cause {
+func (e *sessionManager) refusalOf(u *ue, cause uint8) session.Cause {
 	switch {
 	case cause == ie.Cause5GSM_OperatorDeterminedBarring && u.emergencyOnly:
 		return session.CauseBarred
@@ -343,7 +346,7 @@ func (n *network) isDNN(asked, name string) bool {
 }
 
 // releaseDue returns a connected UE's session that the network is to release, and the 5GSM cause. That is zero if there is none.
-func (e *Edge) releaseDue(u *ue) (session.Network, uint8) {
+func (e *sessionManager) releaseDue(u *ue) (session.Network, uint8) {
 	for n := range u.sessions.existing().All() {
 		switch {
 		case e.whyNotServed(u, n) != 0:
@@ -358,7 +361,7 @@ func (e *Edge) releaseDue(u *ue) (session.Network, uint8) {
 }
 
 // isOutdated reports whether the federation's file no longer gives a session the address that was derived for it.
-func (e *Edge) isOutdated(u *ue, n session.Network) bool {
+func (e *sessionManager) isOutdated(u *ue, n session.Network) bool {
 	has := u.sessions[n].address
 	return has != u.address && has != e.topology.AddressIn(n, u.address)
 }
@@ -366,13 +369,13 @@ func (e *Edge) isOutdated(u *ue, n session.Network) bool {
 // sessionRelease is what a UE is told of a session's release: the transaction of its request, or zero, and a 5GSM cause.
 type sessionRelease struct{ transaction, cause uint8 }
 
-func (e *Edge) releaseCommand(id n2.SessionID, why sessionRelease) nas.Message {
+func (e *sessionManager) releaseCommand(id n2.SessionID, why sessionRelease) nas.Message {
 	return e.wrapped(uint8(id), &nas.PDUSessRelCmd{PDUSessId: uint8(id), PTI: why.transaction, Cause5GSM: smCause(why.cause), BackoffTimerValue: retryAfter(why.cause)})
 }
 
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.
 // If it is in another procedure, it is told only once. Should it miss that, it finds out when it next lists its sessions.
-func (e *Edge) releaseSession(u *ue, n session.Network, transaction, cause uint8) {
+func (e *sessionManager) releaseSession(u *ue, n session.Network, transaction, cause uint8) {
 	id := u.sessions[n].id
 	why := sessionRelease{transaction, cause}
 	command := e.releaseCommand(id, why)
@@ -393,7 +396,7 @@ func (e *Edge) releaseSession(u *ue, n session.Network, transaction, cause uint8
 }
 
 // dropSessions ends some of a UE's sessions without a word to the UE. If it is connected, its gNB is told.
-func (e *Edge) dropSessions(u *ue, which session.Networks) {
+func (e *sessionManager) dropSessions(u *ue, which session.Networks) {
 	which &= u.sessions.existing()
 	for n := range which.All() {
 		if u.procedure == modifying && u.about == u.sessions[n].id {
@@ -406,7 +409,7 @@ func (e *Edge) dropSessions(u *ue, which session.Networks) {
 	}
 }
 
-func (e *Edge) eraseSessions(u *ue, which session.Networks) {
+func (e *sessionManager) eraseSessions(u *ue, which session.Networks) {
 	for n := range which.All() {
 		u.sessions[n] = pduSession{}
 	}

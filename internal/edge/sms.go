@@ -55,10 +55,18 @@ func (s *smsContext) Code(c *wire.Codec) {
 	wire.Int(c, &s.sentUnixMs)
 }
 
-func (e *Edge) coreUnixMs() int64 { return e.plan.toldUnixMs + e.now.Sub(e.plan.toldAt).Milliseconds() }
+// smsFunction is SMS over NAS (TS 23.502 4.13.3).
+type smsFunction struct {
+	*Edge
+	deliveries deliveries
+}
+
+func (e *Edge) coreUnixMs() int64 {
+	return e.plan.toldUnixMs + e.now.Sub(e.plan.toldAt).Milliseconds()
+}
 
 // isWithin allows for a clock that is behind the one that gave the time.
-func (e *Edge) isWithin(d time.Duration, unixMs int64) bool {
+func (e *smsFunction) isWithin(d time.Duration, unixMs int64) bool {
 	ageMs := e.coreUnixMs() - unixMs
 	return max(ageMs, -ageMs) < d.Milliseconds()
 }
@@ -78,7 +86,7 @@ func (s *smsContext) registers(m *nas.RegReq) {
 	s.allowed = s.allowed && m.RegType5GS.Value != ie.RegType_EmergReg
 }
 
-func (e *Edge) saySMS(u *ue, m *sms.Message) {
+func (e *smsFunction) saySMS(u *ue, m *sms.Message) {
 	e.say(u, &nas.DLNASTransport{
 		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_SMS},
 		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_SMS, Contents: m.Encode(false)},
@@ -92,7 +100,7 @@ func isCPAck(container []byte) bool {
 }
 
 // hearSMS takes the container of an UL NAS TRANSPORT.
-func (e *Edge) hearSMS(u *ue, container []byte) {
+func (e *smsFunction) hearSMS(u *ue, container []byte) {
 	m, err := sms.Decode(container, true)
 	if err != nil {
 		e.counters[NASRefused]++
@@ -119,7 +127,7 @@ func (e *Edge) hearSMS(u *ue, container []byte) {
 }
 
 // takeSMSAnswer takes an RP-ACK or an RP-ERROR for the SMS that a UE was last sent, and ignores anything else.
-func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
+func (e *smsFunction) takeSMSAnswer(s *smsContext, m *sms.Message) {
 	switch {
 	case s.letter == 0 || m.Reference != s.total:
 	case m.Kind == sms.Accepted:
@@ -134,7 +142,7 @@ func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
 
 // hearCrossedSMS takes a container that has crossed Handover Command, if it answers an SMS. The source may not have its core
 // for long enough to see that logged, so it tells the target too.
-func (e *Edge) hearCrossedSMS(u *ue, container []byte) {
+func (e *smsFunction) hearCrossedSMS(u *ue, container []byte) {
 	if answer, err := sms.Decode(container, true); err == nil && (answer.Kind == sms.Accepted || answer.Kind == sms.Rejected) {
 		e.takeSMSAnswer(&u.sms, answer)
 		e.reportProgress(u)
@@ -147,7 +155,7 @@ type smsAnswerNote struct{ container []byte }
 
 func (n *smsAnswerNote) Code(c *wire.Codec) { c.Bytes(&n.container) }
 
-func (e *Edge) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
+func (e *smsFunction) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
 	if answer, err := sms.Decode(note.container, true); err == nil {
 		e.takeSMSAnswer(&u.sms, answer)
 		e.touch(u)
@@ -157,7 +165,7 @@ func (e *Edge) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
 
 // submitted takes an RP-DATA. Its RP-ACK waits until the home has committed the part.
 // Only the home knows whether a repeat has been saved, so the edge refuses none for good.
-func (e *Edge) submitted(u *ue, m *sms.Message) {
+func (e *smsFunction) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
 	e.dropRefusedSMS(u)
 	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
@@ -184,7 +192,7 @@ func (e *Edge) submitted(u *ue, m *sms.Message) {
 }
 
 // repeatsTransaction reports whether an RP-DATA may be the last one again, as a UE's CP layer sends it: unchanged, with no TP-RD.
-func (e *Edge) repeatsTransaction(s *smsContext, m *sms.Message) bool {
+func (e *smsFunction) repeatsTransaction(s *smsContext, m *sms.Message) bool {
 	return m.Transaction == s.transaction && m.Reference == s.reference && (s.submittedUnixMs == 0 || e.isWithin(relayWait, s.submittedUnixMs))
 }
 
@@ -208,12 +216,12 @@ func (u *ue) hearsSMS() bool {
 }
 
 // awaitsAnswer reports whether the UE may yet answer an SMS that it was sent.
-func (e *Edge) awaitsAnswer(s *smsContext) bool {
+func (e *smsFunction) awaitsAnswer(s *smsContext) bool {
 	return s.sentUnixMs != 0 && !s.rejected && e.isWithin(smsWait, s.sentUnixMs)
 }
 
 // isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
-func (e *Edge) isDueSMS(u *ue) bool {
+func (e *smsFunction) isDueSMS(u *ue) bool {
 	if !u.sms.allowed || !u.isFreeForSMS() || u.barred {
 		return false
 	}
@@ -226,7 +234,7 @@ func (e *Edge) isDueSMS(u *ue) bool {
 }
 
 // answerSubmission tells a UE what has become of its SMS, once that is known.
-func (e *Edge) answerSubmission(u *ue) {
+func (e *smsFunction) answerSubmission(u *ue) {
 	s := &u.sms
 	answer := sms.Message{Kind: sms.Accepted, Transaction: s.transaction, ToOpener: true, Reference: s.reference}
 	switch {
@@ -243,7 +251,7 @@ func (e *Edge) answerSubmission(u *ue) {
 }
 
 // dropRefusedSMS is for a UE that no longer waits for the answer.
-func (e *Edge) dropRefusedSMS(u *ue) {
+func (e *smsFunction) dropRefusedSMS(u *ue) {
 	if e.proxy.TakeSMSRefusal(e.now, u.phone) {
 		u.sms.open = false
 		e.touch(u)
@@ -251,7 +259,7 @@ func (e *Edge) dropRefusedSMS(u *ue) {
 }
 
 // tendSMS sees to what a UE is due. The answer to its own SMS waits for no turn, or the UE would send its SMS again.
-func (e *Edge) tendSMS(u *ue) {
+func (e *smsFunction) tendSMS(u *ue) {
 	switch {
 	case u.sms.open && u.isFreeForSMS() && u.hearsSMS():
 		e.answerSubmission(u)
@@ -265,7 +273,7 @@ func (e *Edge) tendSMS(u *ue) {
 }
 
 // takenOf returns how many of a letter's SMS the UE has acknowledged, under this context or an earlier one.
-func (e *Edge) takenOf(u *ue, letter *text.Letter) uint8 {
+func (e *smsFunction) takenOf(u *ue, letter *text.Letter) uint8 {
 	taken := e.proxy.TakenOf(u.phone, letter.Number)
 	if u.sms.letter == letter.Number {
 		return max(taken, u.sms.taken)
@@ -274,7 +282,7 @@ func (e *Edge) takenOf(u *ue, letter *text.Letter) uint8 {
 }
 
 // reportProgress tells the home what its last delivery shows that it has yet to hear.
-func (e *Edge) reportProgress(u *ue) {
+func (e *smsFunction) reportProgress(u *ue) {
 	if !u.hasPhone || !u.sms.allowed {
 		return
 	}
@@ -289,7 +297,7 @@ func (e *Edge) reportProgress(u *ue) {
 }
 
 // deliverSMS sends a UE that is due an SMS its next, or pages it.
-func (e *Edge) deliverSMS(u *ue) {
+func (e *smsFunction) deliverSMS(u *ue) {
 	if u.conn == nil {
 		e.page(u)
 		return

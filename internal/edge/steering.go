@@ -342,5 +342,5 @@ func (s *Lanes) laneFor(m *n2.InitialUEMessage) *lane {
 
 // population counts a lane's UEs, with those that may be about to register.
 func (l *lane) population() int {
-	return len(l.residents) + l.proxy.Unrestored() + l.registering + len(l.entrance.queue) + l.openings.waiting + len(l.signals)
+	return len(l.residents) + l.proxy.Unrestored() + l.registrar.registering + len(l.entrance.queue) + l.openings.waiting + len(l.signals)
 }

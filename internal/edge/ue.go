@@ -109,7 +109,7 @@ type ue struct {
 	window  window  // by which it has to leave
 
 	awaitsPage     bool // it is in Edge.openings
-	awaitsDelivery bool // it is in Edge.deliveries
+	awaitsDelivery bool // it is in smsFunction.deliveries
 	pagedForSMS    bool // it has had its turn there, and not yet its SMS
 
 	inquiries inquiries
@@ -291,7 +291,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 		e.release(u.conn, cause)
 	}
 	e.dropPhone(u)
-	e.endRegistration(u)
+	e.registrar.endRegistration(u)
 	e.disenrol(u)
 }
 

@@ -128,7 +128,7 @@ func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 	if s.filters == filtersInDoubt {
 		add = want.flows &^ onlyData
 	}
-	command := e.wrapped(uint8(want.id), e.withFilters(u, n, want, modification(want, add, remove)))
+	command := e.smf.wrapped(uint8(want.id), e.withFilters(u, n, want, modification(want, add, remove)))
 	u.about, u.voice.asked, u.voice.modified = want.id, want, false
 	add &^= c.tunnels[n].flows
 	remove &= c.tunnels[n].flows

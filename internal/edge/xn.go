@@ -42,8 +42,11 @@ const (
 	xnOverlap = time.Second
 )
 
+// pathSwitcher is the path switch that follows an Xn handover (TS 38.413 8.4.4).
+type pathSwitcher struct{ *Edge }
+
 // uplinkFromAnother takes a packet on a connection's tunnel that is not from its gNB.
-func (e *Edge) uplinkFromAnother(c *connection, n session.Network, from netip.Addr, packet []byte) {
+func (e *pathSwitcher) uplinkFromAnother(c *connection, n session.Network, from netip.Addr, packet []byte) {
 	if c.xn != nil && from == c.xn.former && e.now.Sub(c.xn.switched) < xnOverlap {
 		e.uplink(c, n, packet)
 		return
@@ -63,7 +66,7 @@ func (e *Edge) uplinkFromAnother(c *connection, n session.Network, from netip.Ad
 }
 
 // switchPath takes PathSwitchRequest (TS 38.413 8.4.4).
-func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
+func (e *pathSwitcher) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	refuse := func(cause n2.Cause) {
 		failure := &n2.PathSwitchRequestFailure{IDs: m.IDs, Cause: cause}
 		for _, s := range m.Ready {
@@ -135,7 +138,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 }
 
 // ueHeard follows a packet or a NAS message that has come through a connection's own gNB.
-func (e *Edge) ueHeard(c *connection) {
+func (e *pathSwitcher) ueHeard(c *connection) {
 	if c.xn != nil && c.xn.source.AMF != 0 {
 		c.xn.source = connectionName{}
 		e.touchConn(c)
@@ -144,7 +147,7 @@ func (e *Edge) ueHeard(c *connection) {
 
 // releaseAtSource follows the end of a connection. Two gNBs' requests can pass each other, so a UE that was never heard through the
 // last target may have been at the source all along. It would take itself for connected there, and hear no page.
-func (e *Edge) releaseAtSource(c *connection) {
+func (e *pathSwitcher) releaseAtSource(c *connection) {
 	if c.xn == nil || c.handedOver {
 		return
 	}
