@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/model/session"
@@ -14,7 +15,9 @@ func (c *chaos) victim() *node {
 	case c.aim != nil:
 		return c.aim
 	case h.served && c.chance(0.3):
-		return c.nodeByID[h.stamp.Node]
+		if serving := c.nodeByID[h.stamp.Node]; slices.Contains(c.nodes, serving) { // its shard may have retired since
+			return serving
+		}
 	case n.life != nil && c.chance(0.5):
 		if leader := n.status().Leader; leader >= 0 {
 			return c.nodeByID[n.id.Shard().Node(leader)]
