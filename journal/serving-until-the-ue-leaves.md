@@ -40,4 +40,42 @@ No message to or from a node changes its form.
 
 - **A spare grant lasted 5 s (2540).** A UE that left later woke a grant that had gone, and its call was silent for 620 ms. Giving every edge's spare 30 s cured that, and failed 11 of 500 seeds of `TestEdgeSeeds`: the spares of failed handovers outlasted the time in which a federation must come to rest. The target now tells its core each second that it still waits, which also keeps the anchor copying voice.
 - **Hearing of a bar was not enough (2265).** Packets stopped at once, but a bar must also deregister the UE, and a source that has lent it may seal no NAS message. The lab saw 5.5 s. The source now cancels such a handover at its target, and deregisters the UE once that has given it back. A UE that leaves just then finds no context, and is paged.
+- **A woken spare was withdrawn (2683).** A session has one spare. If a UE's next handover began before its home had heard of the last, the new spare displaced the one in use. A frozen source never noticed; one that serves on was told of a surrender, and was silent until its UE left. That spare now becomes the grant.
 - **Halves of the credit never end.** Near its end each slice would be used up before the next was confirmed, so the last 16 kB go whole.
+
+## Against freezing, in ordinary handovers
+
+`standard-storm` on 32 processors, in turn, seeds 7401 to 7403. [The patch](paths/freeze-at-the-command.patch) takes c79b337e back to freezing.
+
+| | freezing at the command | serving until the UE has left |
+|---|---|---|
+| gap, median (ms) | 34, 38, 33 | 34, 42, 34 |
+| gap, p99.9 (ms) | 96, 96, 74 | 78, 98, 68 |
+| edges (processor-seconds) | 88, 95, 87 | 91, 91, 87 |
+| nodes | 121, 139, 124 | 131, 130, 124 |
+| frames lost, in the runs with no drop | 60, 66 | 272, 154 |
+
+That is a tie, but for the lost frames. The plan had expected a shorter gap, but the last state had seldom been what a call waited for: it crosses while the UE retunes. A move to the ground commits 3 to 4 ms later than it did. One cause of lost frames was older (2541): with it fixed, 600 calls that move 20 times each lose none, where they lost 78 and 292.
+
+## The gap
+
+`bench/gaps.py` splits a run's gaps by target and direction, and shows the steps of the worst.
+
+| change | gain |
+|---|---|
+| The command goes behind whichever direction's frame follows the other's closely. | In the edge's simulation the median falls from 20 to 15 ms, and the worst from 30 to 20. |
+| A call keeps one leg at a ground edge's own site. Both could be at other sites, and each frame then crossed between sites twice. | With the lead of 1 ms, in a storm of 900 calls: downlink p99 on the way to the ground from 61 to 39 ms, and p99.9 of all from 70 to 54. One run each. |
+
+**The aims, a median of 15 ms and a p99.9 of 30, are missed.**
+
+- The lab's UE retunes for 20 ms. So no move between planes has a median under 20, unless the target core sends voice to its edge before the commit, and the frames are delivered the moment that the UE arrives.
+- On the way to the ground while a feeder is cut, the path itself grows by about 26 ms, and the age of the last frame adds to that.
+- In a full storm the tail lies in the first seconds of the first move, when the target edge's loop is full and a commit waits 30 to 60 ms.
+
+| not built | why |
+|---|---|
+| Commit before Handover Notify | A UE that never comes would have lost its source's epoch. |
+| Give the target gNB downlink before the UE is there | The source may deliver the same frame. |
+| Let the source send uplink after its last state | Two edges would number one flow. |
+
+**The cost of a handover has not fallen.** A profile shows 375 to 450 µs at the edges, spread thinly: N2 116, coding the state 70, and then the mirror's records, the standby's copy, and four copies of each forwarded frame.
