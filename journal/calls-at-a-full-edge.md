@@ -8,7 +8,8 @@ With 25,000 UEs, a successor's first frames leave after about 150 ms: 55 to noti
 
 | what the trace showed | change |
 |---|---|
-| The successor carried its backlog for seconds. A call between two of its UEs waited in that twice. | For 300 ms it drops what has waited 20 ms. |
+| The successor carried its backlog for seconds. A call between two of its UEs waited in that twice. | For 500 ms it drops what has waited 20 ms. |
+| Each call's first frame cost ten times as much as the rest, and 5 ms a turn never got past those. | Meanwhile a socket gets 30 ms a turn. With 25,000 UEs, on the processors below, that took 1,587 drops to none. |
 | In its first turn no call was senior, since all began at the time of the surge. | A call from that very time is senior. |
 | Once packets were stale, the same calls lost every frame. | Each call has a frame in 100 ms, however stale. |
 | Every restored call asked its core at once. That cost as much as 50 ms of voice. | They ask over 200 ms. Most need not, since their downlink answers for them. |

@@ -21,11 +21,7 @@ func (s *Lanes) LeastTurn(now mono.Time) time.Duration {
 	if now < s.handoversUntil {
 		return shortTurn
 	}
-	calls := 0
-	for _, l := range s.lanes {
-		calls += len(l.callers)
-	}
-	if calls < manyCalls {
+	if s.Calls() < manyCalls {
 		return shortTurn
 	}
 	return longTurn

@@ -376,3 +376,11 @@ func (s *Lanes) AppendNames(b []byte) []byte { return s.front.AppendNames(b) }
 func (e *Edge) owns(name n2.TMSI) bool {
 	return e.whole == nil || e.number == records.Lane(name%records.Lanes+1)
 }
+
+// Calls returns how many the edge carries.
+func (s *Lanes) Calls() (count int) {
+	for _, l := range s.lanes {
+		count += len(l.callers)
+	}
+	return count
+}

@@ -202,7 +202,7 @@ func (l *loop) readCore(part []udp.Datagram) mono.Time {
 	}
 	for in, began := &l.fromCore, now; len(part) > 0; {
 		in.age(now, part)
-		until := began.Add(visitFor(part))
+		until := began.Add(l.pressure.visitFor(now, part))
 		l.waited = max(l.waited, part[0].Waited)
 		l.edge.FromCore(now, part, l.pressure.patience(now))
 		l.edge.ReadUpTo(now, part)
@@ -240,7 +240,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 		}
 		l.edge.FromGNBs(now, part, l.pressure.patience(now))
 		now = mono.Now()
-		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < visitFor(part)
+		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < l.pressure.visitFor(now, part)
 	}
 	return now
 }

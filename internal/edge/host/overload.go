@@ -33,7 +33,7 @@ const (
 	// A full edge's successor would carry its backlog for seconds, and a call between two of its UEs would wait in it twice.
 	// So for catchUpFor it drops what has waited catchUpPatience.
 	catchUpPatience = 20 * time.Millisecond
-	catchUpFor      = 300 * time.Millisecond
+	catchUpFor      = 500 * time.Millisecond
 	// Any loop drops the packets that have waited uselessAfter, as they have behind a pause of its process. They would be billed,
 	// though their senders have given them up, and could pass a bar that came meanwhile.
 	uselessAfter = edge.UselessAfter
@@ -100,8 +100,13 @@ func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited tim
 
 // visitFor returns how long a turn may stay at a socket, given the last part that it has taken there. A queue that is too long for
 // every call is first cut down: it also has the cores' answers to handovers, and the signalling that it would yield to begins more of those.
-func visitFor(part []udp.Datagram) time.Duration {
-	if len(part) > 0 && part[len(part)-1].Waited > 2*staleAfter {
+// A successor's first frame of each call costs ten times as much as the rest, and must not keep it from the fresh ones behind.
+func (p *pressure) visitFor(now mono.Time, part []udp.Datagram) time.Duration {
+	if len(part) == 0 {
+		return packetsFor
+	}
+	switch waited := part[len(part)-1].Waited; {
+	case now < p.catchesUpUntil && waited > catchUpPatience, waited > 2*staleAfter:
 		return 6 * packetsFor
 	}
 	return packetsFor

@@ -116,7 +116,7 @@ func TestALoopThatIsFarBehindReachesFreshPackets(t *testing.T) { // bug 2574
 	const signalling = 10 * time.Millisecond
 	waited := 2 * time.Second
 	for range 500 {
-		visit := visitFor([]udp.Datagram{{Waited: waited}})
+		visit := new(pressure).visitFor(1, []udp.Datagram{{Waited: waited}})
 		waited += signalling + visit - 2*visit
 	}
 	if waited > 3*staleAfter {
@@ -128,5 +128,9 @@ func TestASuccessorIsImpatientOnlyWhileItCatchesUp(t *testing.T) {
 	p := pressure{catchesUpUntil: mono.Time(catchUpFor)}
 	if during, after := p.patience(1), p.patience(mono.Time(catchUpFor)); during >= staleAfter || after != uselessAfter {
 		t.Errorf("it carries packets that have waited %v, and then %v", during, after)
+	}
+	late := []udp.Datagram{{Waited: staleAfter}}
+	if during, after := p.visitFor(1, late), p.visitFor(mono.Time(catchUpFor), late); during <= after {
+		t.Errorf("it stays at a socket for %v, and then %v", during, after)
 	}
 }

@@ -25,8 +25,9 @@ const (
 	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
-	// A successor that takes longRetain over its records has too much traffic to catch up on its backlog, so it begins pressed.
+	// A successor that takes longRetain over its records, or has manyCalls, has too much traffic to catch up on its backlog, so it begins pressed.
 	longRetain = 40 * time.Millisecond
+	manyCalls  = 1000
 )
 
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
@@ -60,7 +61,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	settings := l.topology.EdgeOf(p.self)
 	retainedAt := mono.Now()
 	left := l.edge.Retain(retainedAt, store)
-	if now := mono.Now(); now.Sub(retainedAt) >= longRetain {
+	if now := mono.Now(); now.Sub(retainedAt) >= longRetain || l.edge.Calls() >= manyCalls {
 		l.press(now)
 		l.pressure.catchesUpUntil = now.Add(catchUpFor)
 	}
