@@ -30,7 +30,7 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 
 // sendLastState sends a frozen UE's state. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
 func (p *Proxy) sendLastState(u *ue) {
-	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true)}
+	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true), u.stayed}
 	p.send(u.target, m)
 	if !p.beam.InCall(p.now, u.id.index()) {
 		return

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -131,11 +132,13 @@ func (m *rejected) Code(c *wire.Codec) {
 // frozen has the phone's last state.
 type frozen struct {
 	move
-	State []byte
+	State  []byte
+	Stayed time.Duration // how long the UE is known to have been served after the target was ready
 }
 
 func (m *frozen) Code(c *wire.Codec) {
 	m.move.Code(c)
+	wire.Int(c, &m.Stayed)
 	c.Bytes(&m.State)
 }
 

@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -32,8 +34,10 @@ type departure struct {
 	outrun            bool      // the phone has sought or taken another epoch since its snapshot
 	targetsCoreSilent bool      // see silence.go
 	askedAt           mono.Time
-	stated            bool     // some target has been sent a last state
-	returned          [][]byte // uplink that the target has sent back ahead of its rejection
+	preparedAt        mono.Time     // zero in a successor
+	stayed            time.Duration // from then until its gNB said that it had left, or zero
+	stated            bool          // some target has been sent a last state
+	returned          [][]byte      // uplink that the target has sent back ahead of its rejection
 	again             repeat
 	cancelled         []attempt
 	thawedAt          mono.Time // when the last of those was cancelled
@@ -94,7 +98,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
-	u.askedAt, u.outrun, u.trailed, u.targetsCoreSilent = now, false, false, false
+	u.askedAt, u.stayed, u.outrun, u.trailed, u.targetsCoreSilent = now, 0, false, false, false
 	p.keepOwn(u)
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
@@ -134,6 +138,7 @@ func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) {
 // Freeze says that a UE which has been lent has left. From then on its packets are passed to the target, in both directions.
 func (p *Proxy) Freeze(now mono.Time, id UE) {
 	if u := p.at(now, id); u != nil && u.isCommanded() && !u.frozen {
+		u.stayed = now.Sub(cmp.Or(u.preparedAt, now))
 		p.freeze(u)
 	}
 }
@@ -198,7 +203,7 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 		p.emit(u, Event{Kind: Told, Edge: u.target, Data: m.Data})
 	case *prepared:
 		if u.phase == resident && !u.prepared {
-			u.prepared, u.deadline = true, 0
+			u.prepared, u.preparedAt, u.deadline = true, p.now, 0
 			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
 		}
 	case *coreSilent:

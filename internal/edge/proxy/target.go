@@ -26,7 +26,7 @@ type arrival struct {
 	uplink   [][]byte // that waits for the commit
 	watch    coreWatch
 	answered bool      // the source has stopped for good
-	readyAt  mono.Time // when the source of a call was told to go ahead
+	readyAt  mono.Time // the earliest that a call can have left its source
 	endsAt   mono.Time // after the commit, when it is forgotten
 }
 
@@ -149,6 +149,9 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		}
 		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State
+			if a.readyAt != 0 {
+				a.readyAt = a.readyAt.Add(m.Stayed)
+			}
 		}
 		if u.phase == committing {
 			p.commit(u)

@@ -60,6 +60,31 @@ func TestHistoriesHaveJustTheDropsOfStruckHandovers(t *testing.T) {
 	}
 }
 
+// Bug 2543. The source served the call through its target's stall, in a conditional handover.
+func TestAStallBeforeACallLeavesIsNoDropInItsHistory(t *testing.T) {
+	l := withWholeEdges()
+	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
+	playSeed(t, 0, l, func(s scene) {
+		a := s.registered(planeA)
+		ue := a.handset.radio.(*nrUE)
+		ue.Lingers = func() time.Duration {
+			ue.cancelAt = 0 // its gNB does not expect it to leave at once
+			s.after(1400*ms, func() { edgeBlows["stalls"](s, s.edges[2], 600*ms) })
+			return 2 * second
+		}
+		talk := s.converse(a, nil, voiceFlow)
+		s.run(2 * second)
+		began := s.now
+		s.move(a, 12*second, planeB)
+		s.run(6 * second)
+		talk.over = true
+		s.run(3 * second)
+		s.require(ue.site() == s.edges[2].site, "the UE has not moved")
+		wrong := s.misreported([2]*subscriber{a}, began)
+		s.require(len(wrong) == 0, "%s", strings.Join(wrong, ""))
+	})
+}
+
 func (s scene) strikeHandovers(strike func()) {
 	calls := [][2]*subscriber{
 		{s.registered(planeA), nil}, {s.registered(planeA), s.registered(planeA)}, {s.registered(planeA), s.registered(planeA)},
