@@ -25,6 +25,12 @@ With 25,000 UEs, a successor's first frames leave after about 150 ms: 55 to noti
 | Keep restored calls ready in the mirror | It would do the active member's decoding in every turn, and the gate waits for it. |
 | Restore faster | The profile is flat, at 23 µs a call. The largest part, a new checkpoint, is 18%. |
 
+## A frame under the old epoch (2575)
+
+`edge-deaths` broke `single_owner` and `stale_rejected` for one UE. Six storms of 6,000 UEs, with a takeover in each, broke them 26 times. A source was taken over just after Handover Command. The target went on by itself 100 ms later. The source's successor read its core's socket before its gNB's word, and delivered a frame under the old epoch, which that gNB forwarded.
+
+A successor now holds such a UE's downlink until it has fresh uplink, or for 500 ms. To freeze the UE at once would silence a conditional handover for seconds. A source that only stalls, with no takeover, is not covered.
+
 ## A member that loses its core (2426)
 
 It was noticed after 700 ms, since witnesses were asked every 200. The active member now asks every 20 ms, and tells its mirror after 45 with no answer. Both then ask every 5 ms. The mirror takes over only if it is answered, and the other still is not 15 ms later. So a core that stalls for both causes no takeover.

@@ -1024,6 +1024,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2572 | A UE went by Xn to another gNB and back while its edge was being taken over. The gNB's error about the connection's former ID closed the present one, so the UE heard no page. | Fixed | `TestStarvedEdges` |
 | 2573 | [A full edge's successor dropped calls that it had restored in time](calls-at-a-full-edge.md#a-takeover-2573) | Fixed | `TestBudget`, `TestASuccessorIsImpatientOnlyWhileItCatchesUp` |
 | 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
+| 2575 | [A source's successor delivered under an epoch that its target had left behind](calls-at-a-full-edge.md#a-frame-under-the-old-epoch-2575) | Fixed | `TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft` |
 | 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | That cause is fixed | `TestStarvedEdges` |
 | 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
 | 2461 | [A call that a stalled edge had dropped was called paused](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |

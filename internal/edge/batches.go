@@ -49,6 +49,9 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 			continue
 		}
 		e.takeN3(now, d.From, d.Data, found[i])
+		if c := found[i]; c != nil && c.ue != nil && c.ue.departure.isUnseen() && d.Waited < seenWithin && isUplink(&c.tunnels, d.Data) {
+			e.seen(c.ue)
+		}
 		e.proxy.KeepBooks() // while they are in the cache
 	}
 	return shed
@@ -72,6 +75,13 @@ func (e *Edge) noteShed(u *ue, datagram []byte) {
 // linksToJudge of a sender's state, its connection and its UE, say whether a stale packet is dropped.
 const linksToJudge = 2
 
+// isUplink is false for the packets that a gNB forwards.
+func isUplink(of *tunnels, datagram []byte) bool {
+	m, ok := gtpu.Parse(datagram)
+	_, found := of.find(n2.TEID(m.TEID))
+	return ok && m.Type == gtpu.GPDU && found
+}
+
 // mayShed is false for signalling, for emergency calls, and for forwarded packets, which have been billed.
 func (e *Edge) mayShed(of *tunnels, datagram []byte) bool {
 	m, ok := gtpu.Parse(datagram)
@@ -79,8 +89,8 @@ func (e *Edge) mayShed(of *tunnels, datagram []byte) bool {
 	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
 		return false
 	}
-	_, isUplink := of.find(n2.TEID(m.TEID))
-	return isUplink
+	_, found := of.find(n2.TEID(m.TEID))
+	return found
 }
 
 // mayShedUnrestored is mayShed for a connection that is still to be restored, which takes as long as to carry many packets.

@@ -308,3 +308,38 @@ func TestConditionalHandoversThatCrossTakeovers(t *testing.T) {
 func TestARestoredRequestOutlivesALongerRecord(t *testing.T) {
 	lingering(crossingTakeovers)(newRig(t, federation.Access{}, nil), rand.New(rand.NewPCG(66, 0)))
 }
+
+// Bug 2575. The UE may have left in the takeover, and its target have gone on under the next epoch.
+func TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		speaks   bool
+		waited   time.Duration
+		heldOver bool
+	}{
+		"it is silent":        {heldOver: true},
+		"its uplink is old":   {speaks: true, waited: 45 * ms, heldOver: true},
+		"its uplink is fresh": {speaks: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.commandEarly(p, r.b1, 3*second)
+			r.a.takeOver(60 * ms)
+			heard := len(p.down.heard)
+			r.sendDown(p, p.Address, false)
+			r.wait(200 * ms)
+			if r.a.behindBy = c.waited; c.speaks {
+				r.sendUp(p, false)
+			}
+			r.wait(150 * ms)
+			r.require((len(p.down.heard) == heard) == c.heldOver, "it has had %d packets", len(p.down.heard)-heard)
+			r.a.behindBy = 0
+			r.wait(250 * ms)
+			r.require(len(p.down.heard) == heard+1, "it has had %d packets in all", len(p.down.heard)-heard)
+			r.awaitArrival(p, r.b1)
+			r.wait(3 * second)
+			r.requireExactBills()
+		})
+	}
+}

@@ -38,6 +38,7 @@ type departure struct {
 	direct    bool       // forwarded packets go straight from gNB to gNB
 	commanded bool       // the UE has been told to go
 	paused    bool       // see commandPause
+	unseen    bool       // it had its command before a takeover, and may have left in that: see unseenFor
 	frozen    bool       // it has left. From here its downlink is the target's.
 }
 
@@ -51,6 +52,10 @@ const (
 // commandPause is how long downlink waits at the command, unless the gNBs forward all of it. An ordinary UE is known to have left by then,
 // so nothing is sent after it in vain. A conditional one's call survives that.
 const commandPause = 100 * time.Millisecond
+
+// A target goes on by itself 100 ms after its UE has come, and nothing under the old epoch may follow that. So a successor holds
+// a commanded UE's downlink until it has uplink that is under seenWithin old, or for unseenFor, by when a gNB has repeated its word.
+const seenWithin, unseenFor = 40 * time.Millisecond, 500 * time.Millisecond
 
 // depart takes HandoverRequired (TS 38.413 8.4.1).
 func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
@@ -118,6 +123,8 @@ func (e *Edge) awaitMove(u *ue) {
 	switch d := u.departure; {
 	case d.frozen:
 		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
+	case d.unseen:
+		e.promptly(&u.timer, unseenFor, func() { e.seen(u) })
 	case d.paused:
 		e.promptly(&u.timer, commandPause, func() {
 			d.paused = false
@@ -129,8 +136,18 @@ func (e *Edge) awaitMove(u *ue) {
 	}
 }
 
+// isUnseen reports that field of a UE that has not left. d may be nil.
+func (d *departure) isUnseen() bool { return d != nil && d.unseen && !d.frozen }
+
+// seen ends a successor's doubt that a UE is still under its old gNB.
+func (e *Edge) seen(u *ue) {
+	u.departure.unseen = false
+	e.awaitMove(u)
+	e.steer(u)
+}
+
 // holdsDownlink reports whether a UE may be between two gNBs. d may be nil.
-func (d *departure) holdsDownlink() bool { return d != nil && (d.paused || d.frozen) }
+func (d *departure) holdsDownlink() bool { return d != nil && (d.paused || d.unseen || d.frozen) }
 
 // freeze stops serving a UE that has been told to go, once it has left.
 func (e *Edge) freeze(u *ue) {
