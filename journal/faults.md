@@ -997,6 +997,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2635 | A UE that had sent to a free destination could not be handed over or restored. The last field of its state was there only if bytes followed, and more fields were then added. | Fixed before it was released | `TestSignallingIsNoWayToHaveFreeData` |
 | 2636 | Just after `finalise`, a text that its home had taken was also reported as `unconfirmed`, when a copy came from a core that was still at level 5. Seed 36 of `TestTextingSeedsThroughAnUpgrade` found it. | Fixed: a run notes the last part that it has passed over | `TestAnOldCoresCopyOfATextThatHasGoneOutIsNotReported` |
 | 2637 | The audit called a text lost that waited in a mailbox. It had counted that place for an earlier text, which a deletion had taken, and whose report waited too. | Fixed: a mailbox holds the latest | Two records of `edges` on starved processors, judged again |
+| 2638 | A successor forgot a UE that had missed its session's end, if its gNB set up again before its connection was restored | Fixed | `TestASuccessorGoesOnUnseen`, and `TestGNBSeeds` 14 |
 | 2444 | [Kamailio took the next holder of an address for the last, and kept an old number](hss-and-rx.md#who-has-an-address-now-bug-2444) | Fixed | `TestKamailioKnowsWhoHasAnAddressAndANumberNow` |
 | 2445 | A node that answered 3004 withdrew its order, and so ended the grant that the P-CSCF had then got from another node: 3 calls of 4, at an edge that was down for 5 s. The model has one author. | Fixed | `TestANodeThatGivesUpEndsNoGrantOfAnother` |
 | 2446 | OpenAirInterface's UE keeps both sessions through a handover, also in a call. Any later PDU Session Resource Modify costs it its radio: the target gNB repeats `reconfigurationWithSync`, and then ignores the preamble. Before a handover, flows come and go with no loss. | OpenAirInterface's; the guide says so | None |

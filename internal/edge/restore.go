@@ -281,12 +281,19 @@ func (e *Edge) forEachInherited(g n2.GNBID, do func(n2.AMFID, *connectionHead)) 
 	}
 }
 
-// disinherit forgets those. Their UEs are idle when they are restored.
+// disinherit forgets those. Their UEs are idle when they are restored, or are searched for.
 func (e *Edge) disinherit(g n2.GNBID) {
 	e.forEachInherited(g, func(id n2.AMFID, _ *connectionHead) { e.dropInherited(id) })
 }
 
+// dropInherited forgets a connection. A UE whose session has ended is in no other record, and may not have heard of its end.
 func (e *Edge) dropInherited(id n2.AMFID) {
+	if head, ok := e.headOf(id); ok && head.owner == 0 {
+		r := &connectionRecord{conn: &connection{}, clock: e.records().Clock()}
+		if e.read(records.Connection, uint64(id), r) && r.ue != nil && r.ue.ending != nil && !r.ue.ending.superseded {
+			e.searchFor(&r.ue.context)
+		}
+	}
 	e.records().Delete(records.Connection, uint64(id))
 	e.serials.free(id)
 }

@@ -116,6 +116,19 @@ var takeoverStories = []story{
 		r.require(r.a.Status().Registered == 100 && r.a.Status().Connected == 0, "the edge has %+v", r.a.Status())
 		r.reach(crowd[99], second)
 	}},
+	{"or has them searched for, if they have missed their end", func(r *rig) { // bug 2638
+		p := r.served(r.a1)
+		r.a1.deaf = true
+		r.change(p, admin.Change{Action: admin.Delete})
+		r.wait(second)
+		r.a.kill()
+		r.a1.deaf = false
+		r.a1.Reset()
+		r.wait(10 * ms)
+		r.require(p.Registered(), "the UE has heard of its end")
+		r.a.resume()
+		r.Await(10*second, "the UE has heard of its end", func() bool { return !p.Registered() })
+	}},
 }
 
 // toldOfUEs counts the N2 messages that a gNB has heard.
