@@ -45,3 +45,5 @@ It is a fourth exemption, which goes by the session, the mark and the address. T
 ## Cost
 
 `standard-storm` without and with `ims: true`, in turn on 32 processors: edges took 96, 90 and 91 processor-seconds, against 90, 91 and 91. Nodes took 134, 125 and 128, against 122, 123 and 124. The gateways took 12, against 16, since each IMS packet has a second count and a grant to look up.
+
+With lanes, edges took 106, 97 and 97, against 108, 107 and 106, which is 11% more at the median. Nodes took 99, 93 and 94, against 99, 99 and 97. The gateways took 12, against 17.

@@ -79,6 +79,6 @@ The rest is in [bills of the IMS](bills-of-the-ims.md).
 
 A grant takes 14 ms, and 17 at most in 100, on loopback with a radio of 1 ms (`BenchmarkVoiceGrant`).
 
-`BenchmarkIMSRegistration` makes four requests for each registration, with 500 under way. The aim is 5,000 a second on a shard, and that has not been shown: its three nodes and the client had two processors between them, on a crowded machine. Seven runs gave 2,500 to 3,400. In one, the node that took Diameter used 180 µs for each registration, the leader 100, the third node 50 and the client 170. So the Diameter node is the limit, at about 5,500 for each of its processors. Its profile is flat: gob has 14%, socket writes 9% and growing stacks 7%.
+`BenchmarkIMSRegistration` makes four requests for each registration, with 500 under way. The aim is 5,000 a second on a shard. With four processors between its three nodes and the client, two runs gave 6,040 and 5,845. With two, on a crowded machine, seven runs gave 2,500 to 3,400. In one, the node that took Diameter used 180 µs for each registration, the leader 100, the third node 50 and the client 170. So the Diameter node is the limit, at about 5,500 for each of its processors. Its profile is flat: gob has 14%, socket writes 9% and growing stacks 7%.
 
 The call through Kamailio passed 20 times of 20, with silences of at most 37 ms. Two unmodified UERANSIM phones made the guide's call.
