@@ -1017,6 +1017,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2426 | [Calls dropped when only the active member lost its core](calls-at-a-full-edge.md#a-member-that-loses-its-core-2426) | Fixed | `TestTheMirrorTakesOverWithinHalfACallsPatienceFromAMemberThatHasLostItsCore` |
 | 2381 | [A target wrote off packets whose verdict was only late](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestAnOverdueVerdictCountsWhateverHasHappenedMeanwhile` |
 | 2382 | [A target waited 30 minutes for a source that had lost its records](bills-last-remainders.md#2381-and-2382-only-the-source-knows) | Fixed | `TestATargetAwaitsNoVerdictFromASourceThatHasLostItsRecords` |
+| 2480 | Beside an edge of 0.7.0, a replaced edge waited for ever for its answer, and no UE registered again | Fixed: below level 6, no UE waits for a silent edge | `TestReplacingAnEdgeOfTheLastReleaseLosesNoUsage` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
 | 2600 | A prepaid UE overdrew by 2 kB. Its receiver was a lying phone in two halves: one denied 5 kB, which the other then admitted | A limit | `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits`. The seeds of edges do not yet recognise it. |
 | 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits for it | `TestIdleUEs` |

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -159,11 +160,12 @@ func (e *Edge) endRound(f *fetch) {
 	// An edge that is only behind may well have the UE. If that were rescued, its edge would go on to deliver its backlog under the old epoch.
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
-	f.slow = f.slow || len(behind) > 0
+	allAnswer := e.topology.AtLevel(level.V6) // until then, an edge that has yet to be replaced reads no question
+	f.slow = f.slow || allAnswer && len(behind) > 0
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
 	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
-		slices.ContainsFunc(f.silent, e.mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
+		allAnswer && slices.ContainsFunc(f.silent, e.mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)
