@@ -1042,3 +1042,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2650 | 4,000 calls with `talk: 48%` on four processors: the pair was taken over there and back in 2.8 s. 34 UEs, all of one gNB of three, then had about 15 kB unbilled, which is their downlink of that time. No other UE had any. | **Open** | None |
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
 | 2506 | [A call that dies with its target edge, before any core serves it there, has no witness](histories-say-what-was-witnessed.md#left) | **Open** | Seed 2 of `TestHistoriesHaveJustTheDropsOfStruckHandovers/the_target_dies` |
+| 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |

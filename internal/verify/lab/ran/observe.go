@@ -135,7 +135,8 @@ func (r *RAN) noted(c *cell, coded []byte) {
 	if lost > 0 {
 		r.observer.Fault(fmt.Errorf("gNB %d: N3 has lost %d of its edge's notes, so the record has gaps", c.gnb.ID, lost))
 	}
-	if !news {
+	// The packets of a member that wakes are taken, and their UE may have had no stamp from its successor yet.
+	if !news && (n.Kind != 0 || n.Stamp.Epoch <= c.packets[u.index].from.Epoch) {
 		return
 	}
 	switch n.Kind {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
@@ -30,6 +32,21 @@ func TestEachEventsNoteCountsOnceThroughATakeover(t *testing.T) {
 		n := note{life: step.life, sender: step.sender, serial: step.serial, Event: phone.Event{Kind: step.kind}}
 		if news, lost := s.take(&n); news != step.news || lost != step.lost {
 			t.Errorf("%s: news is %v, and %d are lost", step.what, news, lost)
+		}
+	}
+}
+
+// Bug 2684.
+func TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown(t *testing.T) {
+	const first, second = 100, 200
+	imsi := session.IMSI{1}
+	r := &RAN{byIMSI: map[session.IMSI]*ue{imsi: {}}}
+	c := &cell{packets: make([]packetStamp, 1), notes: noteStream{next: map[laneLife]uint64{}}}
+	c.notes.take(&note{life: second, sender: second})
+	for serial, step := range []struct{ noted, want session.Epoch }{{2, 2}, {1, 2}} {
+		r.noted(c, wire.Append(nil, &note{life: first, sender: first, serial: uint64(serial), imsi: imsi, Event: phone.Event{Stamp: phone.Stamp{Epoch: step.noted}}}))
+		if got := c.packets[0].from.Epoch; got != step.want {
+			t.Errorf("after a note of epoch %d, its packets are under %d", step.noted, got)
 		}
 	}
 }
