@@ -16,6 +16,16 @@ A command can still overtake a packet that the crowd has yet to read, as at a re
 
 With 1,012 calls on four shared processors, the median gap went from 27.8 and 26.8 ms to 23.2, and the p99.9 from 56 and 54 to 48.
 
+The first storm of `standard-storm` was then played three times each way, in turn, on 32 processors. The host stalled so much in the first three runs that they dropped 1,780 to 2,519 calls, two of them without these changes. So only one pair counts.
+
+| quiet runs | gap p50; p99.9, ms | the lab's processor time, s |
+|---|---|---|
+| Without exact timers and fetching ahead, seed 7803 | 39.9; 86 | 19.9 |
+| With them, seed 7803 | 23.1; 49 | 20.1 |
+| With them, seed 7802 | 27.3; 77 | 18.4 |
+
+Runs of one build differ by more than the timers can explain, so take the 4 ms of the smaller runs as their gain. At full size the two changes together saved no processor time that could be measured.
+
 ## Cheaper crowds
 
 The profile is flat. System calls are 14%, the SCTP goroutines' wake-ups 6%, and cache misses on a packet's way from UE to gNB about 20%. The checker takes under a second, after the run.
