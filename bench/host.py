@@ -3,9 +3,10 @@
 
     bench/host.py --names a,b,c,d,e --index 0 --pods 2 --large 3 --least 4 --work /tmp/run --results results scenarios/standard-pilot.yaml [lab flags]
 
-The first --pods hosts play the phones, and the others run nodes. A host that fails its trial is left out, and the rest begin again
-if they are enough. So --large hosts at the head of the list must be able to take a pod. One limit ends every process.
-The first host prints a digest last, and keeps it. It exits as the lab does, or with 3 if a limit ended the run.
+The first --pods hosts play the phones, and the others run nodes. If some fail their trial, the run begins again: the best of the
+--large hosts at the head of the list take the pods, and the worst of the others are left out, as long as --least remain.
+One limit ends every process. The first host prints a digest last, and keeps it.
+It exits as the lab does, or with 3 if a limit ended the run.
 """
 
 import argparse
@@ -24,8 +25,8 @@ from pathlib import Path
 
 ENDED_BY_LIMIT = 3
 FIRST_PORT = 7400
-FURTHER_TRIAL = "3s"  # of hosts that have passed the first. Among hundreds, each long one would refuse another.
-SICK = re.compile(r"^\s+host \d+ \((\S+)\): ", re.MULTILINE)
+SECOND_TRIAL = ["--trial", "3s", "--keep-sick"]  # the monitors need one. Among hundreds of hosts, each would refuse another.
+SICK = re.compile(r"^\s+host \d+ \((\S+)\): (?:(\d+)% of its time was stolen)?", re.MULTILINE)
 MS = 1_000_000
 
 
@@ -33,8 +34,8 @@ def play(a: argparse.Namespace, flags: list[str], names: list[str], attempt: int
     """Runs the lab once among those hosts. Its processes end with it, even if it is killed."""
     hosts = ",".join(f"{name}={'phones' if i < a.pods else 'nodes'}" for i, name in enumerate(names))
     command = [a.bin, "lab", "run", *flags, "--out", a.work, "--hosts", hosts, "--host-index", str(names.index(a.own))]
-    # The last attempt's first host may still hold its port.
-    command += ["--port", str(FIRST_PORT + attempt), "--trial", a.trial if attempt == 1 else FURTHER_TRIAL]
+    # The first attempt's first host may still hold its port.
+    command += ["--port", str(FIRST_PORT + attempt), *(["--trial", a.trial] if attempt == 1 else SECOND_TRIAL)]
     with log.open("w") as out:
         lab = subprocess.Popen(command, stdout=out, stderr=subprocess.STDOUT, start_new_session=True)
         while lab.poll() is None:
@@ -50,6 +51,21 @@ def play(a: argparse.Namespace, flags: list[str], names: list[str], attempt: int
                 os.killpg(lab.pid, signal.SIGKILL)
             return ENDED_BY_LIMIT
     return lab.returncode
+
+
+def regroup(a: argparse.Namespace, names: list[str], said: str) -> list[str]:
+    """The hosts of a second attempt, pods first, or none if the first did not end in its trial. A stall or a slow host is worse than any theft."""
+    harm = {name: int(stolen or 100) for name, stolen in SICK.findall(said.partition("failed their trial")[2])}
+    if not harm:
+        return []
+    pods = sorted(names[: max(a.large, a.pods)], key=lambda name: harm.get(name, 0))[: a.pods]
+    worst = sorted((name for name in harm if name not in pods), key=lambda name: -harm[name])[: max(len(names) - a.least, 0)]
+    others = [name for name in names if name not in pods and name not in harm]
+    sick = [name for name in harm if name not in pods and name not in worst]
+    apart = (len(others) + len(sick)) // max(len(sick), 1)  # since a shard's replicas go on neighbours
+    for i, name in enumerate(sick):
+        others.insert(i * apart, name)
+    return pods + others
 
 
 def troubled_events(events: Path) -> bytes:
@@ -94,32 +110,32 @@ def main() -> int:
     p.add_argument("--index", type=int, required=True, help="this host's place among those, from 0")
     p.add_argument("--pods", type=int, required=True, help="how many hosts play phones")
     p.add_argument("--large", type=int, default=0, help="how many could (default: --pods)")
-    p.add_argument("--least", type=int, required=True, help="the fewest hosts among which the run is worth playing")
+    p.add_argument("--least", type=int, required=True, help="how many hosts the scenario needs")
     p.add_argument("--work", required=True, help="the lab's directory, which is removed afterwards")
     p.add_argument("--results", type=Path, required=True, help="where the logs and an archive of the findings go")
     p.add_argument("--keep-kb", type=int, default=100_000, help="the most that the archive may take")
-    p.add_argument("--limit", type=int, default=540, help="seconds for all attempts together")
+    p.add_argument("--limit", type=int, default=540, help="seconds for both attempts together")
     p.add_argument("--headway", type=int, default=180, help="seconds for which the first host may print nothing")
     p.add_argument("--trial", default="20s")
     p.add_argument("--bin", default="bin/baton")
     a, flags = p.parse_known_args()
     names = a.names.split(",")
-    a.own, large, deadline = names[a.index], set(names[: max(a.large, a.pods)]), time.monotonic() + a.limit
+    a.own, deadline = names[a.index], time.monotonic() + a.limit
     a.results.mkdir(parents=True, exist_ok=True)
 
-    for attempt in range(1, len(names)):
+    for attempt in (1, 2):
         log = a.results / f"lab-{attempt}.log"
         status, first = play(a, flags, names, attempt, deadline, log), a.own == names[0]
         said = log.read_text()
-        sick = SICK.findall(said.partition("failed their trial")[2])
-        names = [name for name in names if name not in sick]
-        if not sick or a.own in sick or len(large.intersection(names)) < a.pods or len(names) < a.least:
+        regrouped = regroup(a, names, said)
+        if a.own not in regrouped:
             break
+        names = regrouped
 
     work = Path(a.work)
     keep(work, a.results / "run.tar.gz", 1000 * a.keep_kb, first)
     if first:
-        digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} sound hosts\n"
+        digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} hosts\n"
         if (work / "report.json").exists():
             digest += subprocess.run([sys.executable, Path(__file__).with_name("digest.py"), "--read", work], capture_output=True, text=True, check=False).stdout
         (a.results / "digest.txt").write_text(digest)

@@ -72,9 +72,9 @@ The peak is played only if the pilot drops no call, or only void ones. Its answe
 |---|---|
 | Pass | Every promise and every bound of the scenario held. |
 | Void | Calls dropped, the monitors' stalls account for every drop by [the rule](#the-rule), and only bounds on voice failed. |
-| Fail | Anything else that has a report. A missed p99.9 with no drop is a fail. So is a run that ends before its report, unless a host was lost or too few passed their trial. |
+| Fail | Anything else that has a report. A missed p99.9 with no drop is a fail. So is a run that ends before its report, unless a host was lost or the trial refused it. |
 
-Hosts are left out only by their trial, before the federation starts. The first trial takes 20 s, and any further one 3 s: among 255 hosts, each long one would be likely to refuse another.
+Hosts are left out only by their trial, before the federation starts. The trial takes 20 s.
 Every run is listed here, and nothing is subtracted.
 
 ## The runs
@@ -83,6 +83,8 @@ Every run is listed here, and nothing is subtracted.
 |---|---|---|---|---|---|---|
 | Pilot 1 | 8473d806 | 65 | Fail | 4,893 of 5,000 | 6,603; 19,956 | The lab's fault: all 15 nodes ran on one machine. 5,652 UEs were stranded, one waited 5.2 s in a handover, and the bills were exact. |
 | Pilot 2 | 0f02a7de | 65 | Fail | 0 of 5,000 | 43; 132 | Only the bound of 50 ms was missed. Every promise held, and no UE was stranded. The longest silence was 182 ms. |
+| Pilot 3 | 01a34b28 | 65 | Fail | 0 of 5,000 | 47; 141 | The same, with lanes and the new handover. The pods had 6 to 8% of their time stolen, and the lab sent 18 ms late at its p99.9. |
+| Peak 1 | 01a34b28 | 65 | None | | | It was not played. Of 255 machines, 23 had 23 to 62% of their time stolen in the trial, and 8 of those were for pods. None stalled. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
@@ -91,3 +93,6 @@ The trial now counts only what is stolen beyond the median, and the script does 
 **Pilot 2.** The pods fit, at 48 to 58% of their processors. Each sent 47,000 to 54,000 packets a second, where 31,000 had been reckoned; that is the sum of its interfaces, so a tunnel may count twice. The trial measures only 31,000 to 51,000, so a pod counts as full, and its stalls void nothing.
 The monitors saw one stall of over 100 ms. The recorders saw shorter ones: 48 at a plane's node that had 10% of its time stolen, and 49 at the edges of the pod that had 9% stolen, against 3 and 14 in the other pods.
 The lab's own sending was 16 ms late at its p99.9, against 4 on one quiet machine. So part of the tail is the hosts', and the rule forgives none of it.
+
+**Peak 1.** A tenth of the machines failed their trial, and three were spare. Theft also comes and goes: in pilot 2, four hosts that had passed then had 20 to 32% stolen. So no number of trials gives 252 sound ones.
+From now on the best large machines take the pods. A sick large one runs a node, for which it still has room, and only as many are left out as are spare. The run goes on with the other sick ones, and names them. That can only make it harder to pass.

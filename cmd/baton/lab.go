@@ -72,6 +72,7 @@ func labRunCommand() *cobra.Command {
 	flags.IntVar(&options.Port, "port", 7400, "with --hosts: the first host's port; each process takes one of those after it")
 	flags.BoolVar(&options.Complaints, "complaints", false, "give the subscribers numbers, and fail unless their histories have just the drops that the lab heard")
 	flags.DurationVar(&options.Stay, "stay", 0, "keep the federation up for this long afterwards, for its console")
+	flags.BoolVar(&options.KeepSick, "keep-sick", false, "with --trial: name the sick machines, and play on them all the same")
 	flags.DurationVar(&options.Trial, "trial", 0, "first load each machine for this long, refuse sick ones, and then monitor all for stalls")
 	cmd.MarkFlagsRequiredTogether("hosts", "host-index")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "complaints")

@@ -47,6 +47,8 @@ type Options struct {
 	Stay       time.Duration // for which the federation runs on before it is judged
 	// Trial is how long each machine is loaded first. Unless it is zero, each is then monitored for stalls while the clock runs.
 	Trial time.Duration
+	// KeepSick has the run go on with machines that have failed their trial.
+	KeepSick bool
 
 	Hosts     []Host // empty for one machine
 	HostIndex int

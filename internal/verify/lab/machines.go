@@ -105,7 +105,9 @@ func (r *run) diagnose(ctx context.Context) error {
 			sick = append(sick, fmt.Sprintf("\n    host %d (%s): %s", host, r.Hosts[host].Name, fault))
 		}
 	}
-	if len(sick) > 0 {
+	if len(sick) > 0 && r.KeepSick {
+		r.say("these machines are sick, and play all the same:%s", strings.Join(sick, ""))
+	} else if len(sick) > 0 {
 		return errors.New("these machines failed their trial; replace them, and start again:" + strings.Join(sick, ""))
 	}
 	return nil
