@@ -85,6 +85,7 @@ Every run is listed here, and nothing is subtracted.
 | Pilot 2 | 0f02a7de | 65 | Fail | 0 of 5,000 | 43; 132 | Only the bound of 50 ms was missed. Every promise held, and no UE was stranded. The longest silence was 182 ms. |
 | Pilot 3 | 01a34b28 | 65 | Fail | 0 of 5,000 | 47; 141 | The same, with lanes and the new handover. The pods had 6 to 8% of their time stolen, and the lab sent 18 ms late at its p99.9. |
 | Peak 1 | 01a34b28 | 65 | None | | | It was not played. Of 255 machines, 23 had 23 to 62% of their time stolen in the trial, and 8 of those were for pods. None stalled. |
+| Peak 2 | 01a34b28, with `--keep-sick` | 65 | Fail | 32,500 of 100,000 | 66; 22,479 | 284,691 UEs were stranded. It broke `single_owner` for 22 UEs, `stale_rejected` in 191 cases, `atomic_handover` in 16, and 1,573 bills. No address was doubled, and every bar took under 2 s. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
@@ -96,3 +97,22 @@ The lab's own sending was 16 ms late at its p99.9, against 4 on one quiet machin
 
 **Peak 1.** A tenth of the machines failed their trial, and three were spare. Theft also comes and goes: in pilot 2, four hosts that had passed then had 20 to 32% stolen. So no number of trials gives 252 sound ones.
 From now on the best large machines take the pods. A sick large one runs a node, for which it still has room, and only as many are left out as are spare. The run goes on with the other sick ones, and names them. That can only make it harder to pass.
+
+**Peak 2.** Four million subscribers were imported in 33 s, and a million UEs attached in 30. The report examines only the 100,000 longest silences, which were all over 500 ms. They follow the time that was stolen from their own pod during the run:
+
+| stolen from the pod | pods | with none of those silences | silences before the storm | in it |
+|---|---|---|---|---|
+| Under 10% | 36 | 26 | 14 | 5,212 |
+| 10 to 20% | 11 | 4 | 13,114 | 13,596 |
+| 20 to 46% | 13 | 0 | 24,293 | 43,771 |
+
+- **The trial did not foretell that.** Eleven of the 13 worst pods had lost 7% or less in it. Each pod sent about 70,000 packets a second, against 50,000 in the pilots, so part of the theft may be the load's own. That was not tested.
+- **It is no void run.** The monitors' 295 stalls account for 793 of 157,558 silences that dropped a call. A host that loses a third of its time in short pieces never stalls for 100 ms.
+- **The product makes it worse.** Such an edge falls behind by seconds, and does not catch up within the window. At its end 112,000 UEs lost their cover in a tenth of a second, before they had been moved. A third of all moves were still due then.
+- **Quiet pods failed too.** Three of them have 4,500 of their 5,212 silences. One is of planes 25 and 26, three of whose nodes had 40 to 59% stolen. Two are of planes 31 and 32, and had 8 and 10% stolen themselves. Their calls were still not handed over when the window closed, which is not traced.
+- **The examples of `single_owner` are all from one quiet pod.** There `edge-plane-26-1` stalled 27 times in 1.5 s at 28.7 s, just then. The lab read at most 68 ms late in that pod, and one example is 233 ms late. It is not traced.
+- **The examples of wrong bills are from five pods,** of which four had 18 to 38% stolen.
+- **The longest outage, of 101 s, overstates.** A far end stops repeating its packet 8 s after the run, so a UE that has missed the last one waits until the record ends.
+
+None of this was replayed on one machine. One whose own host stole as much collapsed in the same way, at the dialling: see [the lab's own share](the-labs-own-share.md).
+The next peak needs machines whose time is not stolen, or an edge that needs half of today's.
