@@ -1043,3 +1043,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
 | 2506 | [A call that dies with its target edge, before any core serves it there, has no witness](histories-say-what-was-witnessed.md#left) | **Open** | Seed 2 of `TestHistoriesHaveJustTheDropsOfStruckHandovers/the_target_dies` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
+| 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |

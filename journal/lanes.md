@@ -42,3 +42,29 @@ In turn on 32 processors, with one run of each seed:
 The first run of one loop was on a noisier host. With lanes the lab also gives an edge nine threads, where it gave four.
 
 **Wrong guess: that lanes which mostly run on one thread would cost nothing.** They cost 14 to 18%. Half of their work went to steps that were long enough to share.
+
+In `BenchmarkCalls` with 2,500 calls on one thread, a call-second takes 148 µs in one lane and 164 in eight.
+
+## What still fails
+
+The loop's own time in `quick-storm`, in per cent, from one run:
+
+| | waits | reads the core | reads N3 | carries | signals | commits |
+|---|---|---|---|---|---|---|
+| The source, with 2,750 calls, before the storm | 7 | 6 | 23 | 34 | 19 | 7 |
+| The same, if gNBs batch | 19 | 6 | 3 | 39 | 22 | 8 |
+| The target, in the storm | 2 | 11 | 36 | 11 | 26 | 10 |
+
+A read includes any step that its packets set off. The storm took 6.2 s, and 4.0 with gNBs that batch, where 2.5 is the bound. With 250 calls, the same 25,000 UEs moved in 2.8 s on four processors. So it is the calls that crowd the moves out.
+
+`standard-disaster` collapses as its calls begin. The loop spends 78% of its time on the core's datagrams, and is 2 s behind.
+
+**Sharing a step gains too little:** about 1.3 times in `quick-storm`, by its profile. In the benchmark with 25,000 calls, four threads took 187 µs to 118. The serial part is 18% of that benchmark at 2,500 calls, which would allow 71. The rest is not traced.
+
+| guess | outcome |
+|---|---|
+| Helpers wake late, and lanes change caches | [Helpers that linger, and keep their lanes](paths/helpers-that-linger.patch), gave 117 µs against 118. That benchmark's steps are long, so it cannot show a gain in short ones. It was not timed in a storm. |
+| The front's table of sessions misses the cache, and the commit trims nine logs | Not tried. The first could prefetch, and lanes could trim their own. |
+| One thread reads N3 | Not tried. A socket for each lane, steered by the TEID, would make that part of the step. |
+
+The fixed cost of a turn is as it was: the gate's four datagrams, and its wake-ups.
