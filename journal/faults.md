@@ -1044,3 +1044,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2506 | [A call that dies with its target edge, before any core serves it there, has no witness](histories-say-what-was-witnessed.md#left) | **Open** | Seed 2 of `TestHistoriesHaveJustTheDropsOfStruckHandovers/the_target_dies` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
+| 2720 | Since the fix of 1831, a keeper has the epoch secret of UEs that were never near it. The home's `vetHolder` asks only for that, and never sees a rescue's RES*. The manual allowed this only to a UE's own, former and announced edges. | **Open**; found by reading. To have the home check RES* is not enough, since the same secret also fetches a handover's epoch. A keeper's copy would have to be sealed until the SIM has answered. | None |
+| 2721 | The fix of 2480 goes by the level, and not by the silent edge's release. So below level 6 a fetch gives up after three rounds on a replaced edge that is only behind, even if a keeper has named it. | **Open**; found by reading | None |

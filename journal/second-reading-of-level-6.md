@@ -93,3 +93,7 @@ These were read, and not run.
 | 2f00535a | Right. The old test's quota is now among those that must bill exactly. The new limit has bounds on both sides. |
 | be67d558 | The rig excuses less than it did. The 45 ms in the limits is new, and is held by every seed of the pair's test. The lab's checkers do not allow it, so a double fault there would fail a run. |
 | 57df54bb | Stricter: the credit must now stay held after 11 minutes, and come back on return or retirement. |
+| f47daa43 | Right. A deposed member's note can only raise a stamp, and only to an epoch that it did send under. Its packets under an older epoch still pass as its successor's, as they did before. |
+| d857e180 | Right. No promise or bound changes, so a sick machine cannot make a pass. Its stalls can make a run void that would have failed, by the same rule as before. |
+| 46fe0318 | Right beside an edge of 0.7.0, but too wide: it also stops waiting for replaced edges, until the upgrade is finalised (2721). Level 6 is unchanged. |
+| 7ab93039 | Read for what a dishonest edge gains. It can now take sessions from the whole federation, and more of them with each renaming, which `security.md` did not allow (2720). The new `passedCopy` also lets it name any edge as a copy's holder, but it could plant or spoil a copy before. |
