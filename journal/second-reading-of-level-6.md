@@ -97,3 +97,5 @@ These were read, and not run.
 | d857e180 | Right. No promise or bound changes, so a sick machine cannot make a pass. Its stalls can make a run void that would have failed, by the same rule as before. |
 | 46fe0318 | Right beside an edge of 0.7.0, but too wide: it also stops waiting for replaced edges, until the upgrade is finalised (2721). Level 6 is unchanged. |
 | 7ab93039 | Read for what a dishonest edge gains. It can now take sessions from the whole federation, and more of them with each renaming, which `security.md` did not allow (2720). The new `passedCopy` also lets it name any edge as a copy's holder, but it could plant or spoil a copy before. |
+| 7ab93039 | Right. A story still ends with no copy at either edge. After a reboot that is not asked, and nothing in the rig then shows that the copies expire. The story of credit keeps its bounds. |
+| 5c62d49f | Right: the tests' constants follow the range, and their bounds stand. It trades a bug for a limit that is 16 times as likely, and `limits.md` says so. At 1,000 connections a second, a call of over an hour is now released. |
