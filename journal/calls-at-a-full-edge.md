@@ -47,3 +47,13 @@ It was noticed after 700 ms, since witnesses were asked every 200. The active me
 | With every packet stale, no voice was counted, so no budget formed. | A loss of 90% counts whatever the packets are. |
 
 **Wrong guess.** We first made every request wait behind all other messages. Its source is told that it has arrived, so sources no longer held back, and a slow target refused two thirds of an idle crowd. Requests now wait apart only once packets are late.
+
+## What is not shown
+
+`edge-deaths` was run twice at full size on a quiet machine, after the first changes above. It dropped 2,553 and 1,098 calls. The longer visit, 2575 and the edge's lanes came later. With the visit and the lanes, 12,000 UEs dropped none and the longest silence was 259 ms. It has not been run at full size since (2576).
+
+A first turn with only uplink should save a call between two UEs about 30 ms. It was written, and left out because its one run was too noisy to judge.
+
+The overload proof fails (792). Four seeds each dropped all 200 established calls. The edge's core socket stayed about a second behind, since the anchors send a call's voice before the target has refused it. To refuse the call in the preparation is the next thing to try.
+
+Four starved audits lost no UE's session, where three before the fix of 2525 broke that rule 1, 18 and 76 times. They showed 2577. Two of them shared their two processors.

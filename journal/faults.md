@@ -911,7 +911,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
 | 2262 | [Starved edges stranded credit](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | One cause is fixed, and 2522 was another | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
 | 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed, unless that uplink exceeds the lost downlink, which is **open** | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
-| 2524, 2525 | [Unbilled downlink and lost sessions on starved processors](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | **Open**, not traced | None |
+| 2524 | [Unbilled downlink on starved processors](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | **Open**, not traced | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed. A cut within 200 ms of the command, or after it, is a limit. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
@@ -1027,7 +1027,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2573 | [A full edge's successor dropped calls that it had restored in time](calls-at-a-full-edge.md#a-takeover-2573) | Fixed | `TestBudget`, `TestASuccessorIsImpatientOnlyWhileItCatchesUp` |
 | 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
 | 2575 | [A source's successor delivered under an epoch that its target had left behind](calls-at-a-full-edge.md#a-frame-under-the-old-epoch-2575) | Fixed | `TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft` |
-| 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | That cause is fixed | `TestStarvedEdges` |
+| 2576 | [`edge-deaths` fails at full size](calls-at-a-full-edge.md#what-is-not-shown) | **Open** | None |
+| 2577 | [Texts judged lost, and an overdraft, in starved audits](calls-at-a-full-edge.md#what-is-not-shown) | **Open**, not traced | None |
+| 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
 | 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
 | 2461 | [A call that a stalled edge had dropped was called paused](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
 | 2462 | [A call between two UEs that dropped on its way to a stopped target was in no history](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
