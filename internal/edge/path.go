@@ -37,6 +37,8 @@ const (
 	missesAllowed = 5
 	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
 	missesOfTheDead = 100
+	// A path that is up again is sent what was kept at one packet in backlogEvery, in steps of backlogStep or one UE's.
+	backlogEvery, backlogStep = 10 * time.Microsecond, 32
 	// strayTEIDs is the upper half of the empty G-PDU's TEID. The lower is the request's number.
 	strayTEIDs = 0xfffe
 )
@@ -60,6 +62,7 @@ type path struct {
 	limit      echoLimit
 	timer      timer
 	prover     timer // runs from a round's first packet until its request
+	releaser   timer // runs while some UEs wait for what was kept
 	reordering timer // runs while the first early answer waits for those before it
 }
 
@@ -393,7 +396,31 @@ func (e *Edge) setPath(g *gnb, down bool) {
 	if down {
 		e.counters[PathsLost]++
 	}
-	for _, c := range g.inOrder(func(c *connection) bool { return c.ue != nil && c.ue.conn == c }) {
-		e.steerDownlink(c.ue)
+	var backlogs []*connection
+	for _, c := range g.inOrder((*connection).hasItsUE) {
+		if !down && c.ue.hasPhone && e.proxy.DropKeptVoice(c.ue.phone) > 0 {
+			backlogs = append(backlogs, c)
+		} else {
+			e.steerDownlink(c.ue)
+		}
+	}
+	e.releaseBacklogs(g, backlogs)
+}
+
+func (c *connection) hasItsUE() bool { return c.ue != nil && c.ue.conn == c }
+
+// releaseBacklogs sends what was kept while a path was down, a few UEs at a time. All of it at once would overflow the gNB's socket.
+// That would lose the next request too, and so take off the bills what had got in.
+func (e *Edge) releaseBacklogs(g *gnb, backlogs []*connection) {
+	e.stop(&g.path.releaser)
+	packets := 0
+	for ; len(backlogs) > 0 && packets < backlogStep; backlogs = backlogs[1:] {
+		if c := backlogs[0]; c.hasItsUE() && c.ue.hasPhone {
+			packets += e.proxy.DropKeptVoice(c.ue.phone)
+			e.steerDownlink(c.ue)
+		}
+	}
+	if len(backlogs) > 0 {
+		e.promptly(&g.path.releaser, time.Duration(packets)*backlogEvery*e.sharers(), func() { e.releaseBacklogs(g, backlogs) })
 	}
 }

@@ -125,6 +125,48 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 	}, federation.Access{}, nil)
 }
 
+// Bug 2650.
+func TestAPathThatIsUpAgainIsSentNoFlood(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	phones := r.provisioned(120, admin.Subscriber{})
+	for _, p := range phones {
+		r.switchOn(p, r.a1)
+	}
+	r.a1.dead = true
+	var hangUps []func()
+	for _, p := range phones[:80] {
+		hangUps = append(hangUps, r.call(p))
+	}
+	r.wait(1500 * ms)
+	const kept = 50
+	for range kept {
+		for _, p := range phones[60:] {
+			r.sendDown(p, p.Address, false)
+		}
+		r.wait(10 * ms)
+	}
+	heard := func(some []*phone) (packets int) {
+		for _, p := range some {
+			packets += len(p.down.heard)
+		}
+		return packets
+	}
+	r.a1.dead = false
+	before, most := heard(phones[60:80]), 0
+	for range 300 {
+		last := heard(phones)
+		r.wait(ms)
+		most = max(most, heard(phones)-last)
+	}
+	r.require(most <= 8*kept+80, "the gNB is sent %d packets in a millisecond", most) // one UE's from each lane, and a frame of each call
+	r.require(heard(phones[80:]) == 40*kept && heard(phones[60:80])-before >= 20*(kept+5), "data is lost, or calls are still silent")
+	for _, hangUp := range hangUps {
+		hangUp()
+	}
+	r.wait(second)
+	r.requireExactBills()
+}
+
 // replace puts a gNB of another make in a cell's place.
 func (r *rig) replace(c *cell) {
 	c.Name = "another"

@@ -74,6 +74,23 @@ func (b *Beam) Discard(i Index, which session.Networks) {
 	}
 }
 
+// DropKeptVoice drops the frames that a relayed phone has kept, and returns how many other packets it keeps.
+func (b *Beam) DropKeptVoice(i Index) (left int) {
+	k := &b.phone(i).relayed.kept
+	k.bodies = slices.DeleteFunc(k.bodies, func(body []byte) bool {
+		var (
+			origin frame.Origin
+			packet frame.Packet
+		)
+		isVoice := packet.Parse(origin.Parse(body)) && !packet.Note() && packet.Class == frame.Voice
+		if isVoice {
+			k.bytes -= len(body)
+		}
+		return isVoice
+	})
+	return len(k.bodies)
+}
+
 // ShareAddress says whether a relayed phone's UE has an emergency session with its usual address. That then has the emergency destinations' packets.
 func (b *Beam) ShareAddress(i Index, shares bool) { b.phone(i).relayed.sharesAddress = shares }
 

@@ -399,6 +399,18 @@ func (p *Proxy) Waiting(id UE) session.Networks {
 	return p.beam.Waiting(id.index())
 }
 
+// DropKeptVoice drops the frames that are kept for a UE, and returns how many other packets are.
+func (p *Proxy) DropKeptVoice(id UE) (left int) {
+	u := p.at(p.now, id)
+	if u == nil {
+		return 0
+	}
+	if left = p.beam.DropKeptVoice(id.index()); left == 0 {
+		p.dropHeld(u)
+	}
+	return left
+}
+
 // Discard drops what has been kept of some networks. The next packet of each brings another Waiting event.
 func (p *Proxy) Discard(id UE, which session.Networks) {
 	if u := p.at(p.now, id); u != nil {
