@@ -2,7 +2,6 @@ package edge
 
 import (
 	"crypto/subtle"
-	"slices"
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
@@ -15,7 +14,7 @@ import (
 // security is a UE's 5G NAS security context (TS 24.501 4.4), and the chain of keys for its gNBs (TS 33.501 6.9.2).
 //
 // Each NAS COUNT is used once under a key, in each direction. The edge keeps the counts and the header itself, and uses
-// the library only for SNOW 3G and ZUC: its Parse takes a plain message under a context, and loses a protected one that
+// the library only for the algorithms: its Parse takes a plain message under a context, and loses a protected one that
 // has an optional element it does not know.
 type security struct {
 	kamf     [32]byte
@@ -104,17 +103,11 @@ func (c capabilities) forGNB() n2.Algorithms {
 	return n2.Algorithms{NEA: list(0), NIA: list(1), EEA: list(2), EIA: list(3)}
 }
 
-// algorithmAES is the number of NEA2 and NIA2.
-const algorithmAES = 2
-
-func (s *security) deriveKeys() {
+// at returns the library's view of the context, for one message.
+func (s *security) at(count uint32) *nas.SecCtx {
 	if s.kint == [16]byte{} {
 		s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia)
 	}
-}
-
-// at returns the library's view of the context, for one message.
-func (s *security) at(count uint32) *nas.SecCtx {
 	c := &nas.Count{Count: count}
 	return &nas.SecCtx{
 		Bearer: nas.Bearer3GPP, UplinkCount: c, DownlinkCount: c,
@@ -122,40 +115,19 @@ func (s *security) at(count uint32) *nas.SecCtx {
 	}
 }
 
-var libraryDirections = [...]nas.Direction{aka.Uplink: nas.DirectionUplink, aka.Downlink: nas.DirectionDownlink}
-
-// cipher ciphers or deciphers in place.
-func (s *security) cipher(count uint32, d aka.Direction, b []byte) error {
-	if s.deriveKeys(); s.nea == algorithmAES {
-		aka.NEA2(&s.kenc, count, d, b)
-		return nil
-	}
-	other, err := s.at(count).NASEncrypt(libraryDirections[d], b)
-	copy(b, other)
-	return err
-}
-
-func (s *security) mac(count uint32, d aka.Direction, b []byte) (mac [4]byte, err error) {
-	if s.deriveKeys(); s.nia == algorithmAES {
-		return aka.NIA2(&s.kint, count, d, b), nil
-	}
-	other, err := s.at(count).NASMacCalculate(libraryDirections[d], b)
-	copy(mac[:], other)
-	return mac, err
-}
-
 // seal protects a plain message for the UE.
 func (s *security) seal(header nas.SecHdrType, plain []byte) (pdu []byte, err error) {
-	count := s.downlink
-	pdu = slices.Concat([]byte{byte(nas.Epd5GSMobilityMgmtMsg), byte(header), 0, 0, 0, 0, byte(count)}, plain)
+	keys := s.at(s.downlink)
 	if header == nas.SecHdrTypeIntegrityProtectedAndCiphered {
-		if err := s.cipher(count, aka.Downlink, pdu[protectedHeaderLen:]); err != nil {
+		plain, err = keys.NASEncrypt(nas.DirectionDownlink, plain)
+		if err != nil {
 			return nil, err
 		}
 	}
+	pdu = append([]byte{byte(nas.Epd5GSMobilityMgmtMsg), byte(header), 0, 0, 0, 0, byte(s.downlink)}, plain...)
 	s.downlink++
-	mac, err := s.mac(count, aka.Downlink, pdu[protectedHeaderLen-1:])
-	copy(pdu[2:6], mac[:])
+	mac, err := keys.NASMacCalculate(nas.DirectionDownlink, pdu[protectedHeaderLen-1:])
+	copy(pdu[2:6], mac)
 	return pdu, err
 }
 
@@ -177,8 +149,8 @@ func (s *security) open(pdu []byte) (plain []byte, ok bool) {
 		return pdu, s.nia == 0 // null algorithms protect nothing, and some UEs then leave the header out
 	}
 	count := s.uplink + uint32(pdu[protectedHeaderLen-1]-byte(s.uplink)) // the first from s.uplink with that low octet
-	mac, err := s.mac(count, aka.Uplink, pdu[protectedHeaderLen-1:])
-	if err != nil || subtle.ConstantTimeCompare(mac[:], pdu[2:6]) != 1 {
+	mac, err := s.at(count).NASMacCalculate(nas.DirectionUplink, pdu[protectedHeaderLen-1:])
+	if err != nil || subtle.ConstantTimeCompare(mac, pdu[2:6]) != 1 {
 		return nil, false
 	}
 	s.uplink = count + 1
@@ -190,8 +162,8 @@ func (s *security) open(pdu []byte) (plain []byte, ok bool) {
 
 // decipher returns what was ciphered in the message that open last took: all of it, or its NAS message container (TS 24.501 4.4.6).
 func (s *security) decipher(b []byte) (plain []byte, ok bool) {
-	plain = slices.Clone(b)
-	return plain, s.cipher(s.uplink-1, aka.Uplink, plain) == nil
+	plain, err := s.at(s.uplink-1).NASEncrypt(nas.DirectionUplink, b)
+	return plain, err == nil
 }
 
 func (s *security) usedUp() bool { return max(s.uplink, s.downlink) >= countLimit }

@@ -1,11 +1,11 @@
 package aka
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"hash"
-	"sync"
 
 	"baton/internal/model/session"
 )
@@ -20,12 +20,12 @@ const (
 
 // KSEAF derives the serving network's anchor key (TS 33.501 Annex A.6).
 func KSEAF(kausf [32]byte, servingNetwork string) [32]byte {
-	return kdf(kausf).derive(fcKSEAF, []byte(servingNetwork))
+	return newKDF(kausf).derive(fcKSEAF, []byte(servingNetwork))
 }
 
 // KAMF derives the serving core's key, with an ABBA of zero (TS 33.501 Annex A.7).
 func KAMF(kseaf [32]byte, imsi session.IMSI) [32]byte {
-	return kdf(kseaf).derive(fcKAMF, []byte(imsi.String()), []byte{0, 0})
+	return newKDF(kseaf).derive(fcKAMF, []byte(imsi.String()), []byte{0, 0})
 }
 
 // HRESStar hashes a response, so that a serving network can check it without
@@ -47,46 +47,29 @@ func LockKAMF(kamf [32]byte, resStar [16]byte) [32]byte {
 
 // homeKeys derives RES* and K_AUSF (TS 33.501 Annexes A.4 and A.2).
 func homeKeys(ckAndIK [32]byte, servingNetwork string, rand [16]byte, res [8]byte, hiddenSQN [6]byte) (resStar [16]byte, kausf [32]byte) {
-	k, name := kdf(ckAndIK), []byte(servingNetwork)
+	k, name := newKDF(ckAndIK), []byte(servingNetwork)
 	long := k.derive(fcRESStar, name, rand[:], res[:])
 	return [16]byte(long[16:]), k.derive(fcKAUSF, name, hiddenSQN[:])
 }
 
 // kdf is the key derivation function of TS 33.220 Annex B.2, under one key.
-type kdf [32]byte
-
-// A hasher is pooled, since crypto/hmac makes seven objects for each key, and most keys are used once.
-type hasher struct {
-	hash.Hash
-	room [3 * sha256.BlockSize]byte
+type kdf struct {
+	mac  hash.Hash
+	used bool
+	buf  [96]byte // holds the input, then the output
 }
 
-var hashers = sync.Pool{New: func() any { return &hasher{Hash: sha256.New()} }}
+func newKDF(key [32]byte) *kdf { return &kdf{mac: hmac.New(sha256.New, key[:])} }
 
-// derive is HMAC-SHA-256 (RFC 2104) of a function code and its parameters.
-func (k kdf) derive(fc byte, params ...[]byte) [32]byte {
-	const innerPad, outerPad = 0x36, 0x5c
-	h := hashers.Get().(*hasher)
-	defer hashers.Put(h)
-	in := append(h.padded(&k, innerPad), fc)
+func (k *kdf) derive(fc byte, params ...[]byte) [32]byte {
+	if k.used {
+		k.mac.Reset()
+	}
+	k.used = true
+	in := append(k.buf[:0], fc)
 	for _, p := range params {
 		in = binary.BigEndian.AppendUint16(append(in, p...), uint16(len(p)))
 	}
-	inner := h.sum(in)
-	return h.sum(append(h.padded(&k, outerPad), inner[:]...))
-}
-
-func (h *hasher) padded(k *kdf, pad byte) []byte {
-	block := h.room[:sha256.BlockSize]
-	for i := range block {
-		block[i] = pad
-	}
-	subtle.XORBytes(block, block, k[:])
-	return block
-}
-
-func (h *hasher) sum(in []byte) [32]byte {
-	h.Reset()
-	h.Write(in)
-	return [32]byte(h.Sum(h.room[:0]))
+	k.mac.Write(in)
+	return [32]byte(k.mac.Sum(k.buf[:0]))
 }
