@@ -53,7 +53,7 @@ It outlasts pairings. A mirror that stalls for 100 ms would otherwise cost a cop
 | The gate's thread, with all of the edge's sends | 0.14 processors |
 | The mirror | 0.12 |
 
-The differences are taken off the loop, from a cache of the last 16,384 to 32,768 records. On the loop the old version is a cache miss. The gate's thread also sends each turn's output. To hand that back to the loop would add a turn, of up to 6 ms in a storm, to every hop of a handover.
+[Only counters](cheap-procedures.md) go as differences. Those are taken off the loop, from a cache of the last 16,384 to 32,768 records. On the loop the old version is a cache miss. The gate's thread also sends each turn's output. To hand that back to the loop would add a turn, of up to 6 ms in a storm, to every hop of a handover.
 
 ## The time of a takeover
 

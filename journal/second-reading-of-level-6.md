@@ -99,3 +99,6 @@ These were read, and not run.
 | 7ab93039 | Read for what a dishonest edge gains. It can now take sessions from the whole federation, and more of them with each renaming, which `security.md` did not allow (2720). The new `passedCopy` also lets it name any edge as a copy's holder, but it could plant or spoil a copy before. |
 | 7ab93039 | Right. A story still ends with no copy at either edge. After a reboot that is not asked, and nothing in the rig then shows that the copies expire. The story of credit keeps its bounds. |
 | 5c62d49f | Right: the tests' constants follow the range, and their bounds stand. It trades a bug for a limit that is 16 times as likely, and `limits.md` says so. At 1,000 connections a second, a call of over an hour is now released. |
+| 40572a33 | Right. Sums of bytes are judged as before, and a group with no IMS may have no such record. Kamailio's bill is one frame looser each way, for its new takeover, which is a limit. |
+| 0ab850b4 | Right. Each place in a mailbox still excuses one text. The judge knows only how many wait, and not which, as before. |
+| 27f8b7f8 | Safe off the path, which lacks the replica's random 64-bit stream. Somebody who reads and forges can have 15 records of any kind refused, and again after each authentic one. The bound in `security.md` read as if it were once. Nothing forged is delivered or billed. |
