@@ -76,7 +76,7 @@ An edge had a last word only if it had kept its records, had shared the epoch wi
 
 In one starved run, 34 UEs of one gNB each had 10 to 19 kB unbilled. About 190 of its UEs had been given seconds of stale voice at once, and no UE of another gNB had. An edge released all that it had kept for a path in one turn: 8,600 packets in the test, with 120 UEs. Most likely that overflowed the gNB's socket and lost the next Echo Request, so that what had got in was written off. The run has no record of those two steps.
 
-Kept voice is now dropped, since nobody can play it, and the rest is paced. To pace the voice too would keep the last calls silent for seconds.
+Kept voice is now dropped, since nobody can play it, and the rest is paced. `TestAPathThatIsUpAgainIsSentNoFlood` fails without that. To pace the voice too would keep the last calls silent for seconds.
 
 ## 999: what is left, and what would fix it
 
