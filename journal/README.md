@@ -21,4 +21,4 @@ An entry is true of the day it was written. [The manual](../docs/README.md) desc
 | Restores | A restore makes a new federation. | [Restores](api-restore.md), [sealed backups](sealed-backups.md) |
 | Speed | Measure against the hardware's floor. | [Lanes](lanes.md), [the roofline](towards-the-roofline.md), [a call](cost-of-a-call.md), [a handover](handover-cost.md), [an edge](edge-cost.md), [a call at an edge](a-calls-interval.md), [procedures](cheap-procedures.md), [no trunk](no-trunk.md), [batches at the nodes](batches-at-the-nodes.md) |
 | Scale | What many machines showed. | [235 machines](many-machines.md), [the peak](peak-with-recorders.md), [300 cores](growth-on-many-machines.md) |
-| Checking | Models first, then a simulation of the real code, then records from outside. | [Models](spec-models.md), [the simulation](simulation.md), [the audit](audit.md), [a verdict on many machines](a-lab-that-can-give-a-verdict.md), [the lab's own share](the-labs-own-share.md), [pairs in the lab](pairs-in-the-lab.md), [the pair from outside](outside-check-of-the-pair.md), [a second reading](second-reading-of-the-pair.md) |
+| Checking | Models first, then a simulation of the real code, then records from outside. | [Models](spec-models.md), [the simulation](simulation.md), [the audit](audit.md), [a verdict on many machines](a-lab-that-can-give-a-verdict.md), [the lab's own share](the-labs-own-share.md), [pairs in the lab](pairs-in-the-lab.md), [the pair from outside](outside-check-of-the-pair.md), [lanes and loans from outside](outside-check-of-lanes-and-loans.md), [a second reading](second-reading-of-the-pair.md) |
