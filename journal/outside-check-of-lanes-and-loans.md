@@ -57,7 +57,9 @@ The budget is compared with a measured rate, and ends no call. Three anchor node
 - The judge wrongly expected a plan with no voice to carry no signalling. It is carried, and billed in group 7.
 - In the first two standstills the returning node had restarted, so the shard waited for its dead leader, and usage from then on was not billed. A third started that leader again, and every bill was exact.
 
-Two things were left unexplained or out of date. A prepaid UE with a call and data still had 400 bytes held 13 s after it deregistered, in both IMS runs. The limits said that anchors and gateways have no budget, and that a dead edge's sessions survive only an announced move.
+A prepaid UE that deregisters after a handover has 400 to 632 bytes held, with or without an IMS. That ends within 18 s.
+
+Two rows were out of date. The limits said that anchors and gateways have no budget, and that a dead edge's sessions survive only an announced move.
 
 ## Not judged
 
