@@ -247,7 +247,13 @@ func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
 		origin frame.Origin
 		packet frame.Packet
 	)
-	if !packet.Parse(origin.Parse(body)) || !p.fitsInterval(&origin, &packet) || p.reportWindow.excludes(p.now, from.Node) {
+	if !packet.Parse(origin.Parse(body)) {
+		return false
+	}
+	if packet.Note() {
+		return p.takeAckInInterval(from.Node, hears, &origin, &packet)
+	}
+	if !p.fitsInterval(&origin, &packet) || p.reportWindow.excludes(p.now, from.Node) {
 		return false
 	}
 	iv := &p.flows.interval
@@ -259,12 +265,8 @@ func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
 	}
 	p.reportWindow.noteHearing(p.now, hears, false, nil)
 	var s Step
-	if ack := origin.Ack; ack.By != 0 {
-		p.heardGateway(ack.By, iv.far)
-		iv.tally.hasAck = true
-		if acked := ack.Taken - min(ack.Taken, iv.firstAcked); acked > uint64(iv.tally.acked) {
-			s = stepAcked(acked)
-		}
+	if origin.Ack.By != 0 {
+		s = p.stepOf(&origin.Ack)
 	}
 	p.heardPacket(from.Node, hears)
 	if ip != nil {
@@ -272,11 +274,44 @@ func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
 		round := iv.unproven.add(iv.path, iv.firstRound, len(ip))
 		s |= stepDown(len(ip), packet.Number-min(packet.Number, iv.firstNumber), round)
 	}
+	p.addStep(s)
+	return true
+}
+
+// takeAckInInterval does the same for a note. While the far end pauses, the gateway's Acks have no voice to ride on.
+func (p *phone) takeAckInInterval(from session.NodeID, hears bool, origin *frame.Origin, note *frame.Packet) bool {
+	m, isAnswer := note.Body().(*frame.Answer)
+	if !isAnswer || m.Closed != 0 || origin.Phone() || !p.ackFitsInterval(&m.Ack, note) || p.now >= p.flows.interval.endsAt {
+		return false
+	}
+	if p.reportWindow.noteHearing(p.now, hears, false, nil); hears {
+		p.heardFrom(from)
+	}
+	p.addStep(p.stepOf(&m.Ack))
+	return true
+}
+
+// stepOf takes an Ack that fits the interval, and returns what it adds.
+func (p *phone) stepOf(ack *frame.Ack) Step {
+	iv := &p.flows.interval
+	p.heardGateway(ack.By, iv.far)
+	iv.tally.hasAck = true
+	if acked := ack.Taken - min(ack.Taken, iv.firstAcked); acked > uint64(iv.tally.acked) {
+		return stepAcked(acked)
+	}
+	return 0
+}
+
+func (p *phone) addStep(s Step) {
 	if s != 0 {
-		iv.tally.add(s)
+		p.flows.interval.tally.add(s)
 		p.relay.Tallied(p.index, s)
 	}
-	return true
+}
+
+func (p *phone) ackFitsInterval(ack *frame.Ack, with *frame.Packet) bool {
+	iv := &p.flows.interval
+	return ack.By != 0 && ack.By == iv.gateway && ack.Credit == iv.rating && ack.Taken <= iv.firstAcked+mostAcked && with.Receiver.SameReceiver(p.incarnation())
 }
 
 // fitsInterval reports whether a packet is of the interval's call, and any Ack with it too.
@@ -284,9 +319,8 @@ func (p *phone) fitsInterval(origin *frame.Origin, packet *frame.Packet) bool {
 	f, iv, ack := p.flows, &p.flows.interval, &origin.Ack
 	sameFlow := origin.ID == iv.origin && origin.Epoch == iv.epoch && origin.Credit == iv.credit && packet.Receiver == iv.source.Receiver
 	sameCall := packet.Class == frame.Voice && packet.Source == iv.far && packet.Tagged() == iv.tagged
-	sameAccount := ack.By == iv.gateway && ack.Credit == iv.rating && ack.Taken <= iv.firstAcked+mostAcked && packet.Receiver.SameReceiver(p.incarnation())
 	goesOn := p.now < iv.endsAt && p.now.Sub(f.voiceTakenAt) <= dropsAfter && p.inCall(p.now)
-	return sameFlow && sameCall && (ack.By == 0 || sameAccount) && goesOn
+	return sameFlow && sameCall && (ack.By == 0 || p.ackFitsInterval(ack, packet)) && goesOn
 }
 
 func (iv *interval) hasRoomFor(packet *frame.Packet) bool {

@@ -148,7 +148,7 @@ func (iv *interval) highestIn(marks []sourceMark) (highest [frame.Classes]frame.
 // Two phones have the same call, with losses, copies, pauses, data, late proofs and write-offs, until the credit of some runs out.
 // One counts each frame by itself. After every turn both have carried the same packets, and would leave a successor the same figures.
 func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
-	var frames, tallied int
+	var frames, tallied, lone, loneTallied int
 	for seed := range uint64(48) {
 		random := rand.New(rand.NewPCG(seed, 63))
 		allowance := [...]uint64{0, 1 << 30, 40_000 + random.Uint64N(80_000)}[seed%3]
@@ -188,6 +188,16 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 					c.beam.SendPacket(c.now, 0, pathtest.UDP(own.address, far, 4000, 4000, size, class == frame.Voice))
 				})
 				frames++
+			case !to.Phone() && turn/60%4 == 3 && turn%16 != 1: // the far end pauses, so Acks come by themselves, and now and then close a loss
+				answer := frame.Answer{Ack: ack}
+				if event%50 == 0 {
+					answer.Closed = acked
+				}
+				do(func(c *caller) { c.receive(frame.Origin{ID: origin.ID}, frame.PackNote(nil, far, own.address, own.incarnation(), &answer)) })
+				lone++
+				if own.inInterval {
+					loneTallied++
+				}
 			case event%20 == 0 && last.Number != 0: // a copy
 				do(func(c *caller) { c.receive(origin, last) })
 			default:
@@ -228,6 +238,9 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 	}
 	if tallied < frames/4 {
 		t.Errorf("only %d of %d frames were tallied", tallied, frames)
+	}
+	if loneTallied < lone/4 {
+		t.Errorf("only %d of %d lone Acks left an interval going", loneTallied, lone)
 	}
 	t.Logf("%d of %d frames were tallied", tallied, frames)
 }
