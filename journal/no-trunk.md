@@ -40,6 +40,7 @@ The other half of the plan needs no trunk. A downlink record had an unused byte,
 | The raw clock is read through the vDSO | 309 to 130 ns a reading. In the table's runs, 2.8 to 0.8 s at the nodes. | Yes |
 | Second copies are dropped unread | `BenchmarkCalls`, side by side twice: 142 to 131, and 151 to 143 µs of the loop | Yes |
 | An edge with 200 calls and no handover turns every 2 ms | The pair took 3.6 and 3.1 s against 4.8 and 3.5, while the lab took 4.5 and 4.0 against 4.9 and 3.5. So about a fifth, for 0.6 ms more delay. It gains nothing during a storm. | Yes |
+| A gateway's lone Acks are taken within an interval | With 2,500 calls and `talk: 48%`, the pair took 3.6 and 4.2 s against 4.8 and 4.7. Counters had shown that those Acks ended three intervals of four. It gains nothing where everybody always talks. | Yes |
 | Routes and bearers are fetched a few packets ahead, and a meter's screen with the rest | Not timed by itself. In the table's runs the anchor's and the serving path's frames took 10.4 and 10.2 s, with 4% more of them in the second. | Yes |
 | Turns of 3 ms from 20,000 packets a second | Nothing that could be told from noise: 8.4 and 8.0 s against 7.9 and 8.2. The median delay rose 1.5 ms. | No |
 | Every run is padded while its link has room ([patch](paths/pad-short-runs.patch)) | 8.1 and 7.7 s against 8.0 and 8.2, for 1.6% more bytes on the feeder | No |
