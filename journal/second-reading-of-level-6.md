@@ -102,3 +102,9 @@ These were read, and not run.
 | 40572a33 | Right. Sums of bytes are judged as before, and a group with no IMS may have no such record. Kamailio's bill is one frame looser each way, for its new takeover, which is a limit. |
 | 0ab850b4 | Right. Each place in a mailbox still excuses one text. The judge knows only how many wait, and not which, as before. |
 | 27f8b7f8 | Safe off the path, which lacks the replica's random 64-bit stream. Somebody who reads and forges can have 15 records of any kind refused, and again after each authentic one. The bound in `security.md` read as if it were once. Nothing forged is delivered or billed. |
+| 7036de7a | Right. Only a standard UE's rule is wider, since its edge's phone ends with its session. The cap on such moves is unchanged, and the guide states the case. |
+| cc5c0d29 | Right. Each command touches one session: a list of bounded length, or that session's holds. |
+| 25f331b1 | The CMAC and the counter mode are right by reading, for whole, padded and empty last blocks. Their test holds them to free5gc's for every length up to 299. |
+| e8dd46a5 | The HMAC is right for its 32-byte keys. The last key that it derived stays in the pool's memory until the next. |
+| 00a1fbe9 | Right for the test gNB: it needs some end to a request that the edge now leaves unanswered. But its 1 s is a guess, and no real gNB has been tried with such a request. |
+| 717f5703 | Right. Nothing is dated back by more than a turn and 0.5 ms, and a test holds that. It lowers every standard UE's gap, so a gap from before it, 0.7.0's too, is not comparable with one from after. |
