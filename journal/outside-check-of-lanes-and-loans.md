@@ -1,7 +1,7 @@
 # An outside check of lanes and loans
 
 A model that wrote none of the product listed what is promised of this release's new parts, recorded what clients sent and got while things failed, and judged the record. Every verdict here is model-labelled.
-It found three faults, 2700 to 2702, which are open. None is in a conditional handover or a bill. The build was 752a6cdf.
+It found three faults, 2700 to 2702. The first is fixed. None is in a conditional handover or a bill. The build was 752a6cdf.
 
 ## The record
 

@@ -16,7 +16,7 @@ import (
 //
 // A lease's renewal says how long the home's feed is. A replica that has not applied that much a while later asks the home for
 // the profiles in the rest, and gives them to its packet path *early*. The home has committed them, and the feed will bring the same.
-// Nothing is logged or acknowledged for them, and the replicated state never sees them.
+// So it does with recalls, by which new keys end a session. Nothing is logged or acknowledged for them, and the replicated state never sees them.
 
 // feedOverdue is longer than an election, and leaves most of the five seconds that a bar may take.
 const feedOverdue = time.Second
@@ -64,6 +64,9 @@ func (ls *Leases) TakeProfiles(home session.ShardID, p *peer.Profiles, s *State)
 		if e := s.sessions.Get(u.ID); e != nil && e.takesUpdates() {
 			s.edge.Hold(e.Held)
 		}
+	}
+	for i := range p.Recalls {
+		s.edge.Tell(p.Recalls[i].ID, &p.Recalls[i])
 	}
 	if p.More {
 		ls.post.ToLeader(home, &peer.AskProfiles{From: p.End})

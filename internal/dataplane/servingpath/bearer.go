@@ -126,6 +126,15 @@ func (p *Path) leased(b *bearer) bool {
 	return p.Forwarding() && (p.now() < *b.lease || flaw.On(flaw.LeaseExpiry))
 }
 
+// withhold follows a recall that has come ahead of the log. The session is treated as if its lease had ended, until the log
+// has stopped it. The phone gets no proof of a surrender before that, since another replica may still serve it.
+func (p *Path) withhold(r session.Ref) {
+	if b := p.bearers.Get(r.ID); b != nil && b.Epoch == r.Epoch && b.Phase <= session.Serving {
+		p.save(b)
+		b.lease = new(mono.Time)
+	}
+}
+
 // replicasOf returns the replicas that the phone uses, as far as this one knows.
 func (p *Path) replicasOf(b *bearer) session.Replicas {
 	if b.replicas != 0 {
@@ -175,6 +184,7 @@ func (p *Path) Hold(h *session.Held) {
 	}
 	switch {
 	case h.Phase > session.Serving:
+		b.lease = p.lease(h.Lessor()) // it may have been withheld
 		p.stop(b, was)
 	case h.Phase != was:
 		p.wake(b)

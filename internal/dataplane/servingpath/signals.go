@@ -167,6 +167,10 @@ func (p *Path) Tell(id session.ID, m wire.Coder) {
 		p.uses.saved(record)
 		return
 	}
+	if recall, own := m.(*peer.Recall); own {
+		p.withhold(recall.Ref)
+		return
+	}
 	if silence, own := m.(*peer.EdgeSilent); own {
 		p.edgeSilent(silence)
 		return

@@ -92,6 +92,28 @@ func TestABarDoesNotWaitForALogThatStandsStill(t *testing.T) {
 	})
 }
 
+func TestNewKeysDoNotWaitForALogThatStandsStill(t *testing.T) { // bug 2700
+	stage(t, "", 6, longLease(), func(s scene) {
+		a, b := s.attached(planeA), s.attached(planeA)
+		a.mayLoseSession = true
+		s.converse(a, b, voiceFlow)
+		s.run(second)
+		survivor := s.returnsAsAnotherDies(planeA)
+		s.run(s.between(second, 8*second))
+		applied, before := survivor.status().Applied, s.now
+		s.run(second)
+		s.require(s.heardBytes(a, b, before) > 0, "the call has not gone on")
+		ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, K: [16]byte{9}, Terms: admin.ReplaceKeys}}})
+		s.run(5 * second)
+		due := s.now
+		s.run(2 * second)
+		s.require(survivor.status().Forwarding && survivor.status().Applied == applied, "the log has not stood still")
+		s.run(20 * second)
+		s.require(survivor.status().Applied > applied, "the log has not gone on")
+		s.require(s.heardBytes(a, b, due) == 0, "the old SIM has sent %d bytes more", s.heardBytes(a, b, due))
+	})
+}
+
 func TestALongLeaseShowsABarThatNeverArrives(t *testing.T) {
 	s := scene{newWorld(1, nil)}
 	v := s.play(func() {
