@@ -193,7 +193,9 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 				if event%50 == 0 {
 					answer.Closed = acked
 				}
-				do(func(c *caller) { c.receive(frame.Origin{ID: origin.ID}, frame.PackNote(nil, far, own.address, own.incarnation(), &answer)) })
+				do(func(c *caller) {
+					c.receive(frame.Origin{ID: origin.ID}, frame.PackNote(nil, far, own.address, own.incarnation(), &answer))
+				})
 				lone++
 				if own.inInterval {
 					loneTallied++
