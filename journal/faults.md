@@ -1047,7 +1047,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
 | 2720 | Since the fix of 1831, a keeper has the epoch secret of UEs that were never near it. The home's `vetHolder` asks only for that, and never sees a rescue's RES*. The manual allowed this only to a UE's own, former and announced edges. | **Open**; found by reading. To have the home check RES* is not enough, since the same secret also fetches a handover's epoch. A keeper's copy would have to be sealed until the SIM has answered. | None |
-| 2721 | The fix of 2480 goes by the level, and not by the silent edge's release. So below level 6 a fetch gives up after three rounds on a replaced edge that is only behind, even if a keeper has named it. | **Open**; found by reading | None |
+| 2721 | The fix of 2480 goes by the level, and not by the silent edge's release. So below level 6 a fetch gives up after three rounds on a replaced edge that is only behind. | **Open**, unless a keeper has named that edge; found by reading | None |
 | 2701 | [One dead node makes a third of a plane's silent UEs deaf to its other UEs](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2702 | [Calls that begin together pass a budget of transit calls](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |

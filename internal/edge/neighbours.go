@@ -161,7 +161,7 @@ func (e *Edge) endRound(f *fetch) {
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
 	allAnswer := e.topology.AtLevel(level.V6) // until then, an edge that has yet to be replaced reads no question
-	f.slow = f.slow || allAnswer && len(behind) > 0
+	f.slow = f.slow || allAnswer && len(behind) > 0 || slices.Contains(behind, f.copyOf)
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
 	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
