@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/edge"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
@@ -126,6 +127,17 @@ func TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast(t *testing.T) {
 	r.requireWhole(p, hear)
 	r.requireExactBills()
 	r.requireNoLeak()
+}
+
+// Bug 2544. A stall could hold such a packet up until the target had gone on under the next epoch.
+func TestNothingIsSentAfterAUEThatLeavesAtOnce(t *testing.T) {
+	r, p, hangUp := conditionalCall(t, admin.Subscriber{})
+	r.commandEarly(p, r.b1, 25*ms)
+	sent := r.a.count(edge.DownlinkPackets)
+	r.awaitArrival(p, r.b1)
+	r.require(r.a.count(edge.DownlinkPackets) == sent, "%d packets followed the command", r.a.count(edge.DownlinkPackets)-sent)
+	hangUp()
+	r.requireWhole(p, 2*hear)
 }
 
 // OpenAirInterface's and PacketRusher's gNBs forward nothing, and the second sends no status transfer.

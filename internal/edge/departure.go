@@ -36,6 +36,7 @@ type departure struct {
 	idle      bool       // there is no gNB in it: see idlemove.go
 	local     bool       // the target is this edge's too
 	direct    bool       // forwarded packets go straight from gNB to gNB
+	forwarded bool       // all downlink is, by either way
 	commanded bool       // the UE has been told to go
 	paused    bool       // see commandPause
 	unseen    bool       // it had its command before a takeover, and may have left in that: see unseenFor
@@ -49,9 +50,10 @@ const (
 	moveWait    = 10 * time.Second
 )
 
-// commandPause is how long downlink waits at the command, unless the gNBs forward all of it. An ordinary UE is known to have left by then,
-// so nothing is sent after it in vain. A conditional one's call survives that.
-const commandPause = 100 * time.Millisecond
+// commandPause is how long downlink waits at the command. An ordinary UE is known to have left by then, so nothing is sent after it
+// that could be lost, or be held up until its target has gone on. A conditional one's call survives that. briefPause does where the
+// gNBs forward all downlink.
+const commandPause, briefPause = 100 * time.Millisecond, 40 * time.Millisecond
 
 // A target goes on by itself 100 ms after its UE has come, and nothing under the old epoch may follow that. So a successor holds
 // a commanded UE's downlink until it has uplink that is under seenWithin old, or for unseenFor, by when a gNB has repeated its word.
@@ -109,7 +111,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	}
 	e.proxy.ExpectStragglers(u.phone)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
-	d.commanded, d.paused = true, !forwardsAll(c, u, command.Forwarding)
+	d.commanded, d.paused, d.forwarded = true, true, forwardsAll(c, u, command.Forwarding)
 	e.awaitMove(u)
 	e.steer(u)
 	for n := range ready.notAdmitted.All() {
@@ -126,7 +128,11 @@ func (e *Edge) awaitMove(u *ue) {
 	case d.unseen:
 		e.promptly(&u.timer, unseenFor, func() { e.seen(u) })
 	case d.paused:
-		e.promptly(&u.timer, commandPause, func() {
+		pause := commandPause
+		if d.forwarded {
+			pause = briefPause
+		}
+		e.promptly(&u.timer, pause, func() {
 			d.paused = false
 			e.awaitMove(u)
 			e.steer(u)
@@ -141,7 +147,7 @@ func (d *departure) isUnseen() bool { return d != nil && d.unseen && !d.frozen }
 
 // seen ends a successor's doubt that a UE is still under its old gNB.
 func (e *Edge) seen(u *ue) {
-	u.departure.unseen = false
+	u.departure.unseen, u.departure.paused = false, false
 	e.awaitMove(u)
 	e.steer(u)
 }
