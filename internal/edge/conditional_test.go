@@ -140,6 +140,23 @@ func TestNothingIsSentAfterAUEThatLeavesAtOnce(t *testing.T) {
 	r.requireWhole(p, 2*hear)
 }
 
+// Bug 2545. Its target waited as for a call, and its source sent the last state behind other messages.
+func TestTheLastStateOfAUEThatOnlyListensPassesOtherMessages(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	for range 10 {
+		r.sendDown(p, p.Address, true)
+		r.wait(20 * ms)
+	}
+	r.commandEarly(p, r.b1, 20*ms)
+	feed := r.starve(r.b)
+	r.awaitArrival(p, r.b1)
+	feed()
+	r.wait(second)
+	r.require(r.b.proxyCount("proxy_handovers_in") == 1 && r.b.proxyCount("edge_last_states_missed") == 0, "it has not come with its last state")
+	r.requireExactBills()
+}
+
 // OpenAirInterface's and PacketRusher's gNBs forward nothing, and the second sends no status transfer.
 func TestGNBsThatDoNoFavours(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)

@@ -32,7 +32,7 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 func (p *Proxy) sendLastState(u *ue) {
 	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true), u.stayed}
 	p.send(u.target, m)
-	if !p.beam.InCall(p.now, u.id.index()) {
+	if !u.inCall && !p.beam.InCall(p.now, u.id.index()) {
 		return
 	}
 	u.again = repeat{message: m, at: p.wake(u, repeatAfter), left: repeats}

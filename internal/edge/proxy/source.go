@@ -33,6 +33,7 @@ type departure struct {
 	prepared          bool      // the target has accepted
 	outrun            bool      // the phone has sought or taken another epoch since its snapshot
 	targetsCoreSilent bool      // see silence.go
+	inCall            bool      // by some state that the target has been sent, so that it waits only briefly for the last
 	askedAt           mono.Time
 	preparedAt        mono.Time     // zero in a successor
 	stayed            time.Duration // from then until its gNB said that it had left, or zero
@@ -99,6 +100,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	u.askedAt, u.stayed, u.outrun, u.trailed, u.targetsCoreSilent = now, 0, false, false, false
+	u.inCall = p.beam.HearsVoice(now, id.index())
 	p.keepOwn(u)
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
@@ -131,6 +133,7 @@ func (p *Proxy) Lend(now mono.Time, id UE) bool {
 func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) {
 	if u.target != 0 && !u.frozen {
 		ceiling, _ := p.beam.Slices(u.id.index())
+		u.inCall = u.inCall || p.beam.HearsVoice(p.now, u.id.index())
 		p.send(u.target, &refresh{refreshed{u.move, ceiling}, p.forAnotherEdge(u, checkpoint)})
 	}
 }
