@@ -135,7 +135,8 @@ func (l link) N3(to netip.Addr, datagram []byte) {
 	if l.forwarded != nil && len(l.reading) > 0 && slices.Equal(m.Payload, l.reading) {
 		l.forwarded(m.Payload)
 	}
-	if m.Type == gtpu.ErrorIndication && l.site.r.onN3[string(l.reading)] != 0 {
+	forwardedHere := l.site.r.cells[to] != nil // by a gNB that had taken it from the edge
+	if m.Type == gtpu.ErrorIndication && !forwardedHere && l.site.r.onN3[string(l.reading)] != 0 {
 		p := l.site.r.phoneIn(l.reading)
 		p.down.bytes -= uint64(len(l.reading))
 		p.refusedAt = append(p.refusedAt, l.site.r.onN3[string(l.reading)])
