@@ -930,6 +930,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1826 | [A call dropped in a conditional handover](serving-until-the-ue-leaves.md) | Fixed | `TestACallLosesNoFrameInAConditionalHandover` |
 | 2683 | A UE that had its next command just after it had arrived was unserved until it left: the home withdrew the spare that it had woken, to open the next | Fixed: that spare becomes the grant | `TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast` |
 | 2543 | A history listed a drop if a target edge stalled just before a call came, though its source had served it meanwhile | Fixed: the last state says how long the UE stayed | `TestAStallBeforeACallLeavesIsNoDropInItsHistory` |
+| 2548 | `conditional-storm` misses its bound on the gap | **Open** | None |
+| 2547 | `standard-staging` has overbilled a few UEs by a frame or two | **Open** | None |
+| 2546 | A source that stalls as a UE leaves in a conditional handover can deliver under the old epoch | **Open** | None |
 | 2545 | A busy target went on without the last state of a call that had stopped sending, as one does whose credit has just ended. It then held the last bytes for the source, and the UE was neither served nor told. | Fixed: both edges take the same UEs for calls | `TestTheLastStateOfAUEThatOnlyListensPassesOtherMessages` |
 | 2544 | A source sent downlink after a UE that left at once. A stall could hold that up until the target had gone on, which breaks `single_owner`. | Fixed for ordinary handovers: downlink pauses at every command | `TestNothingIsSentAfterAUEThatLeavesAtOnce` |
 | 2542 | A successor could garble a request for a session that had crossed Handover Command, so that the UE had to repeat it | Fixed: it is copied out of its record | `TestARestoredRequestOutlivesALongerRecord` |

@@ -41,6 +41,7 @@ No message to or from a node changes its form.
 - **A spare grant lasted 5 s (2540).** A UE that left later woke a grant that had gone, and its call was silent for 620 ms. Giving every edge's spare 30 s cured that, and failed 11 of 500 seeds of `TestEdgeSeeds`: the spares of failed handovers outlasted the time in which a federation must come to rest. The target now tells its core each second that it still waits, which also keeps the anchor copying voice.
 - **Hearing of a bar was not enough (2265).** Packets stopped at once, but a bar must also deregister the UE, and a source that has lent it may seal no NAS message. The lab saw 5.5 s. The source now cancels such a handover at its target, and deregisters the UE once that has given it back. A UE that leaves just then finds no context, and is paged.
 - **A woken spare was withdrawn (2683).** A session has one spare. If a UE's next handover began before its home had heard of the last, the new spare displaced the one in use. A frozen source never noticed; one that serves on was told of a surrender, and was silent until its UE left. That spare now becomes the grant.
+- **An ordinary UE needs no serving after its command (2544).** At first downlink went on wherever the gNBs forward. In `standard-peak` an edge that stalled 27 times in 1.5 s broke `single_owner`. By the code, a frame that follows the command can be held up until the target has gone on, which freezing had ruled out. Downlink now pauses for 40 ms at every command. The model has no stall between an edge's decision and its packet, so it could not show this.
 - **Halves of the credit never end.** Near its end each slice would be used up before the next was confirmed, so the last 16 kB go whole.
 
 ## Against freezing, in ordinary handovers
