@@ -33,7 +33,7 @@ A home tells a preparation from a flight by who asks: only a target is not yet t
 | Homes' writes | 9,519, 9,349, 9,646 | 1,652, 1,672, 1,699 |
 | The gap's p99.9, in ms | 101, 86, 76 | 181, 102, 72 |
 
-One run of each side dropped calls as they were dialled, before any move.
+One run of each side dropped calls as they were dialled, before any move. The 181 ms is not explained. Secrets now reach an edge in bunches, which could lengthen its turns. One run of each with 8,000 UEs on four processors had 48 ms with gathering and 53 without. `quick-storm` was not timed both ways.
 
 ## The floor, and what is left
 

@@ -1048,7 +1048,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2682 | A successor forgot the tunnels of a gNB whose association had ended before it had restored their UEs, so it billed the packets that this gNB then refused | Fixed: it keeps their owners for one round | `TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess` |
 | 2650 | 4,000 calls with `talk: 48%` on four processors: the pair was taken over there and back in 2.8 s. 34 UEs, all of one gNB of three, then had about 15 kB unbilled, which is their downlink of that time. No other UE had any. | **Open** | None |
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
-| 2506 | [A call that dies with its target edge, before any core serves it there, has no witness](histories-say-what-was-witnessed.md#left) | **Open** | Seed 2 of `TestHistoriesHaveJustTheDropsOfStruckHandovers/the_target_dies` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
 | 2720 | Since the fix of 1831, a keeper has the epoch secret of UEs that were never near it. The home's `vetHolder` asks only for that, and never sees a rescue's RES*. The manual allowed this only to a UE's own, former and announced edges. | **Open**; found by reading. To have the home check RES* is not enough, since the same secret also fetches a handover's epoch. A keeper's copy would have to be sealed until the SIM has answered. | None |
@@ -1056,3 +1055,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2701 | [One dead node makes a third of a plane's silent UEs deaf to its other UEs](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2702 | [Calls that begin together pass a budget of transit calls](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |
+| 2506 | [A call that died with its target edge, before any core served it there, had no witness](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestACallThatDiesWithItsTargetIsInItsHistory` |
+| 2507 | [A next handover within a core still displaces a spare that has just been woken](second-reading-of-level-6.md) | **Open**; only read | None |
+| 2508 | A target delivered forwarded voice under the last state's profile, though its core had offered a later one | Fixed: it then waits for its core's answer | Seed 29 of `TestEdgeSeeds` |

@@ -78,6 +78,8 @@ An outside check found a drop that was called a pause (2461), and one that was i
 
 Not chosen: a stalled edge could skip a number, so that receivers see a gap. That would change what a gateway counts as lost, for a diagnostic's sake.
 
+A target that loses its records just after Handover Notify took a call's only witness with it (2506). First the source reported any UE that its target had not claimed within a second. That missed those, since the target had, and listed 36 false drops in 240 runs, where a cut-off target had served on. Now the target says when its core has answered. A source that lacks that word reports the call, and a reader believes it only if the session was then given up with no other core having served it.
+
 The three handovers that the checks of level 5 missed were of native phones, before the fix of 1803, and cannot be traced now. The checks of level 6 missed none in about 5,500 events. But the test of 1803 had never played standard UEs, and those lacked 6 moves of 5,580 (2503): what a phone had yet to report stayed at the edge that it left. It now goes with the UE, and none of 5,532 is missing.
 
 The test also found 2504. The source took a backlog of 200 frames after it had sent its last state, which had one earlier frame to repeat. To the receiver that number was too old under a later epoch, which is its sign of a former owner's leap. A source in doubt now stays within the receiver's window of that state. It rests on the rule that already guards NAS: uplink 50 ms after a cancel shows that the UE has stayed. To mark repeats for the last receiver would need no such rule, but a packet's first byte has no bit left.
@@ -96,6 +98,5 @@ The wrong guess was that a loss shows within two ticks. A gateway acknowledges a
 ## Left
 
 - Downlink that is lost at the end of a flow has no line, nor has what a dead gateway was sent. Neither leaves a gap in any numbers.
-- A target that loses its records just after Handover Notify takes a call's only witness with it (2506). A source that reported a UE unheard of for a second was tried. It did not find those, since the target had answered, and listed 36 false drops in 240 runs, where a cut-off target had served on.
 - A stop of a target that ends just before a conditional handover is executed is taken for a drop.
 - A native phone cannot tell its core's level. One that has left a node of 0.7.0 after a short stay repeats a report that such a node counts as malformed, every 16 s, until a newer one takes it.

@@ -108,3 +108,8 @@ These were read, and not run.
 | e8dd46a5 | The HMAC is right for its 32-byte keys. The last key that it derived stays in the pool's memory until the next. |
 | 00a1fbe9 | Right for the test gNB: it needs some end to a request that the edge now leaves unanswered. But its 1 s is a guess, and no real gNB has been tried with such a request. |
 | 717f5703 | Right. Nothing is dated back by more than a turn and 0.5 ms, and a test holds that. It lowers every standard UE's gap, so a gap from before it, 0.7.0's too, is not comparable with one from after. |
+| 57e8b097 | Right. A stray is skipped only where a gNB takes it. A UE that hears one twice is still recorded, and one that it never hears is not delivered. |
+| 96345009 | Right. The old test demanded a failed handover. The new one cuts the source off, and demands that the credit is spent exactly. |
+| 7e48f9e1 | Stricter: one more case. The limit says 200 ms, and the test cuts 250 ms before the command, so the 50 between are not shown. |
+| c79b337e | Its tests accept no more than before. The chaos of takeovers keeps all three of its demands, and the one test that went is covered by twenty conditional handovers that may lose no frame. |
+| 0563102a | Right for a late Abort, a third handover and a flight. **It leaves one case:** a next target in front of the same shard still displaces the woken spare. A UE whose two edges share a core is then unserved until it leaves, as in 2683. |

@@ -48,8 +48,9 @@ type handover struct {
 	// doubtUntil is set at a source that has cancelled, while it does not know that the target has given up.
 	doubtUntil mono.Time
 	// sharedEpoch is the latest under which another edge may have taken packets: the one that this phone came from, or one that it has been lent to.
-	sharedEpoch session.Epoch
-	lead        lead
+	sharedEpoch  session.Epoch
+	lead         lead
+	grantVersion session.Version // of the profile in the last offer that it has taken
 }
 
 func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }

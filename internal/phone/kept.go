@@ -158,9 +158,10 @@ func (p *phone) stillAllows(body []byte) bool {
 
 // takesEarly reports whether a phone that has been committed may deliver forwarded voice before its new core has answered. Its
 // source has frozen and has handed over the last state, so no other edge can take those frames, and the old core has allowed them.
+// That is not enough if the new core has a later profile, which may be a bar.
 func (p *phone) takesEarly() bool {
 	r := p.relayed
-	committed := p.state == moving && !r.blind && !r.frozen && !p.mayHaveLeft()
+	committed := p.state == moving && !r.blind && !r.frozen && !p.mayHaveLeft() && r.grantVersion <= p.wallet.profile.Version
 	return committed && r.holding != session.AllNetworks && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.reportWindow.excludes(p.now, p.node)
 }
 

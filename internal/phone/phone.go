@@ -82,6 +82,7 @@ func (p *phone) step() {
 		p.wake(p.deafUntil)
 		return
 	case p.frozen():
+		p.stepFrozen()
 		return
 	case p.staged():
 		p.stepStaged()

@@ -280,6 +280,9 @@ func (p *phone) renounce(from session.NodeID, m *radio.Offer) {
 		p.farewell = radio.Farewell{To: p.servedBy, Tag: p.cipher.Key.Farewell()}
 	}
 	p.heardAt, p.renounced = p.now, true
+	if p.relayed != nil {
+		p.relayed.grantVersion = m.Version
+	}
 	pass := radio.Pass{Ticket: p.secretOf(m.Grant.Epoch).Renunciation(m.Grant.Epoch, from.Shard())}
 	p.moveTo(session.Grant{Target: from.Shard(), Epoch: m.Grant.Epoch}, pass)
 }

@@ -24,6 +24,8 @@ const (
 	suspectAfter = 100 * time.Millisecond
 	// A silence is reported once it has lasted for lastingAfter, since it may never end, and again when it does.
 	lastingAfter = time.Second
+	// A call that has left is served at its target within arrivesWithin. A UE whose target has died takes longer to register again.
+	arrivesWithin = 500 * time.Millisecond
 	// After callOverAfter, the next frame begins another call.
 	callOverAfter = time.Minute
 	// sameRefusalFor is how long a refusal stands for its repeats.
@@ -49,6 +51,7 @@ type talk struct {
 	lost        bool      // it has reported the present silence as the loss of its receiver
 	unanswered  bool      // the receiver has answered nothing for a part of it, so that is no mere pause
 	frozenAt    mono.Time // when it was frozen in its call, until its user is heard again
+	missed      bool      // it has reported that the call has not arrived
 
 	// A phone that is made from a checkpoint has witnessed nothing before madeAt. madeBy stands for the cause of a silence that it finds.
 	madeAt mono.Time
@@ -98,7 +101,8 @@ func (p *phone) noteFreezing() {
 	switch {
 	case p.frozen() || p.flows == nil:
 	case p.voiceFlows(p.now):
-		p.flows.talk.frozenAt = p.now
+		p.flows.talk.frozenAt, p.flows.talk.missed = p.now, false
+		p.wake(p.now.Add(arrivesWithin))
 	default:
 		p.flows.talk.frozenAt = 0
 	}
@@ -108,6 +112,33 @@ func (p *phone) noteFreezing() {
 func (p *phone) noteThaw(frozenAt mono.Time) {
 	if length := p.now.Sub(frozenAt); frozenAt != 0 && length > dropsAfter {
 		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomHandover, Lasting: true, Length: length, Core: p.node.Core(), Cell: p.cell}, frozenAt})
+	}
+}
+
+// stepFrozen is all that a frozen phone does. It reports a call that is not known to have arrived, since a target can die with all
+// that it has witnessed. The target may only be cut off, so a history believes that only if the UE registers again.
+func (p *phone) stepFrozen() {
+	if p.flows == nil || p.flows.talk.frozenAt == 0 || p.state != served {
+		return
+	}
+	t := &p.flows.talk
+	if due := t.frozenAt.Add(arrivesWithin); p.now < due {
+		p.wake(due)
+		return
+	}
+	if !t.missed {
+		t.missed = true
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomUnarrived, Lasting: true, Length: p.now.Sub(t.frozenAt), Core: p.node.Core(), Cell: p.cell}, t.frozenAt})
+	}
+	if p.troubles != nil {
+		p.troubles.queue.step(p)
+	}
+}
+
+// CallArrived tells a frozen phone that a core serves its UE at the target.
+func (b *Beam) CallArrived(i Index) {
+	if p := b.phone(i); p.flows != nil {
+		p.flows.talk.frozenAt = 0
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 //	         <---------------------  the uplink that it has kept, and rejected
 //	         <---------------------  committed, which brings frozen if nothing has
 //	gone     --------------------->
+//	         <---------------------  inService, once a core has answered for a call
 
 const (
 	formatHandover = 0x44
@@ -33,7 +34,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{}, &inService{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -154,6 +155,9 @@ func (m *committed) Code(c *wire.Codec) {
 	m.move.Code(c)
 	c.Bool(&m.Waits)
 }
+
+// inService says that the target's core serves a call. Only its history depends on that.
+type inService struct{ move }
 
 // gone says that the source has stopped for good.
 type gone struct {

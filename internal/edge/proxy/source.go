@@ -209,6 +209,8 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 			u.prepared, u.preparedAt, u.deadline = true, p.now, 0
 			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
 		}
+	case *inService:
+		p.beam.CallArrived(u.id.index())
 	case *coreSilent:
 		u.targetsCoreSilent = m.Silent
 	case *refreshed:

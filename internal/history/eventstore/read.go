@@ -120,9 +120,9 @@ func (r *reader) readSilences(s *Store) {
 	silent, missed, buckets := map[session.IMSI]bool{}, map[session.IMSI]bool{}, map[slot]bool{}
 	for i := range page.Events {
 		e := &page.Events[i]
-		if silent[e.IMSI] = true; e.MayBeOfDeparted() {
+		if silent[e.IMSI] = true; e.MayBeOfDeparted() || e.Symptom == session.SymptomUnarrived {
 			missed[e.IMSI] = true
-			for _, ms := range []int64{e.UnixMs - time.Second.Milliseconds(), e.UnixMs + time.Second.Milliseconds()} {
+			for _, ms := range []int64{e.UnixMs - time.Second.Milliseconds(), e.UnixMs + time.Minute.Milliseconds()} {
 				buckets[slot{uint32(ms / hourMs), bucketOf(e.IMSI)}] = true
 			}
 		}
@@ -133,7 +133,9 @@ func (r *reader) readSilences(s *Store) {
 	for at := range buckets {
 		if r.err == nil {
 			r.unwritten[at.bucket] = s.unwritten(at.bucket)
-			r.gather(int64(at.hour), at.bucket, 0, func(e *event.Event) bool { return e.Kind == event.Moved && missed[e.IMSI] })
+			r.gather(int64(at.hour), at.bucket, 0, func(e *event.Event) bool {
+				return (e.Kind == event.Moved || e.Kind == event.Stayed) && missed[e.IMSI]
+			})
 		}
 	}
 }

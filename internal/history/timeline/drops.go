@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/history/event"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // Cause is why a call was silent, as the API names it.
@@ -75,7 +76,7 @@ type evidence struct{ own, outages []event.Event }
 
 func (v evidence) drops() (drops []Drop) {
 	for _, e := range v.own {
-		if e.Kind != event.Silence || v.hadLeft(&e) {
+		if e.Kind != event.Silence || v.hadLeft(&e) || e.Symptom == session.SymptomUnarrived && !v.registeredAgain(&e) {
 			continue
 		}
 		e.Symptom = symptomOf(&e)
@@ -119,6 +120,17 @@ func (v evidence) hadLeft(loss *event.Event) bool {
 	return loss.MayBeOfDeparted() && v.hasNear(loss, slackMs, slackMs, func(e *event.Event) bool {
 		return e.Kind == event.Moved && e.Other == loss.Core && e.Core != loss.Core && e.Core != 0
 	})
+}
+
+// registeredAgain reports whether the session of a call that has left a core was given up with no other core having served it.
+func (v evidence) registeredAgain(left *event.Event) bool {
+	gaveUp := false
+	moved := v.hasNear(left, slackMs, MarginMs, func(e *event.Event) bool {
+		isNext := e.Kind == event.Moved && !gaveUp
+		gaveUp = gaveUp || isNext && (e.How == admin.ByParking || e.How == admin.ByAttach)
+		return isNext && !gaveUp && e.Core != left.Core || e.Kind == event.Stayed && e.Core != left.Core
+	})
+	return gaveUp && !moved
 }
 
 // followsDetach reports whether all that was seen is a far end that talked on to a phone which had left.
@@ -172,7 +184,7 @@ var plainCauses = map[session.Symptom]Cause{
 	session.SymptomNoCover: NoCover, session.SymptomNoAnchor: CutOff, session.SymptomNoCredit: NoCredit, session.SymptomBarred: Barred,
 	session.SymptomNoRoom: Overload, session.SymptomSurrendered: Surrendered, session.SymptomMuted: Muted,
 	session.SymptomUESilent: Access, session.SymptomGatewayLost: Gateway, session.SymptomFaded: Radio,
-	session.SymptomEdgeDown: EdgeDown, session.SymptomEdgeRestarted: EdgeDown,
+	session.SymptomEdgeDown: EdgeDown, session.SymptomEdgeRestarted: EdgeDown, session.SymptomUnarrived: Handover,
 }
 
 func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {

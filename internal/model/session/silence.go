@@ -48,11 +48,13 @@ const (
 
 	SymptomDataUnsent     // its receiver lacks some
 	SymptomDataUnreceived // some has not come
+
+	SymptomUnarrived // a source edge has not heard that any core serves a call which has left it
 )
 
 // OfPhone reports whether phones report that symptom.
 func (s Symptom) OfPhone() bool {
-	return s > SymptomNone && s < SymptomUplinkLost || s == SymptomEdgeRestarted || s == SymptomUnexplained || s.OfData()
+	return s > SymptomNone && s < SymptomUplinkLost || s == SymptomEdgeRestarted || s == SymptomUnexplained || s == SymptomUnarrived || s.OfData()
 }
 
 // OfData reports whether that symptom is of lost data, and not of a silence.

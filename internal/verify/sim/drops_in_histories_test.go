@@ -182,3 +182,27 @@ func (s scene) silences(from, to *subscriber, since time.Duration) (found []peri
 	}
 	return found
 }
+
+// Bug 2506. The source has let the UE go, and the target's core has heard nothing.
+func TestACallThatDiesWithItsTargetIsInItsHistory(t *testing.T) {
+	l := withWholeEdges()
+	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
+	playSeed(t, 1, l, func(s scene) {
+		a, target := s.registered(planeA), s.edges[2]
+		call, was := s.converse(a, nil, voiceFlow), a.handset.session
+		s.run(2 * second)
+		began := s.now
+		s.move(a, 12*second, planeB)
+		for ; a.handset.radio.(*nrUE).site() != target.site; s.run(ms) {
+			s.require(s.now < began+second, "the UE is not told to go")
+		}
+		s.after(700*ms, s.afflict([]*link{&target.up}, trouble{cuts: 1}))
+		s.after(20*ms, target.kill)
+		s.after(700*ms, target.start)
+		s.run(10 * second)
+		call.over = true
+		s.run(3 * second)
+		wrong := s.misreported([2]*subscriber{a, nil}, began)
+		s.require(a.handset.session != was && len(wrong) == 0, "it has kept its session, or: %s", wrong)
+	})
+}
