@@ -92,3 +92,47 @@ The budget for datagrams has been played only on the package's own model, since 
 ## Since then
 
 The rules above for a measured link and processor acted on a queue of 120 ms, and so ended calls for stalls. [Proving a limit](proving-a-limit.md) has what replaced them, and how the processor's two flaws were mended.
+
+## Limits at level 6
+
+- An anchor or a gateway with no `transit_calls` keeps no room for a death. Once it is short of time it sheds by rank, new calls first.
+- A refused call's handover still costs its target about as much processor time as a second of a call. If the window leaves too little time for those beside the older calls, the shard loses some of these too.
+- A storm can overfill a thin link before it is measured. State its rate in `capacity`.
+- A delay that drifts up by 40 ms costs the calls that begin meanwhile a trial: about 1.2 s of thinning. With over 6% of loss it also costs older calls one.
+- A sudden surge of new calls cannot be deferred. Against a limit that is only measured, it hurts other calls for up to a second.
+- Attaches are not rationed. A thousand a second can overfill a feeder of 10 Mbit/s under admitted calls.
+- A policer, a queue under 15 ms and a thin radio are not measured. Give their rates in `capacity`.
+- Against `calls`, every call counts as one place, whatever its rate, and so does marked traffic that is sent to an idle phone. A phone that has changed replicas here is believed when it says that its call is established.
+
+### Nodes that are too slow
+
+A shard that has as many calls as its nodes can carry, or a queue that stands at 60 ms, first defers reservations. If those calls last, it refuses others. It then sheds all data and second legs, to leave time for the handovers of those that it has refused. A measured budget rises by at most 15% a second. With one node of three dead, it is two thirds of the measure. It ends once it has not been reached for 10 s.
+
+The calls that came with the shortage give way to the older ones. They are those since its surge began, and at least since 1.6 s before it was proved.
+
+| a replica's queue | the replica |
+|---|---|
+| Stands at all | Ends the beacons of phones that have no established call there |
+| Is over 60 ms | Sheds all data and second legs. It does not answer for refused calls, whose sources therefore keep them. It ends the calls that came with the shortage, newest first, down to half of its share. |
+| Is over 100 ms | Ends that many at once, and drops the packets of the rest of them |
+| Reaches 150 ms | Ends older calls too, if their packets alone are too many |
+| Passes 190 ms though every packet is dropped | Sheds by lot, since it reads no packet that it could refuse |
+
+If the older calls were under half of all, the last two steps wait for 300 ms, and so may those calls' packets.
+Replicas tell each other their calls' ages during a shortage, so that order survives a replica's death.
+A call that its target has refused is ended as its source releases it, and so moves with no packets. Such phones spread their moves over the whole window.
+
+### A link that is too thin
+
+The mesh first sheds data and second legs, and measures the rate at which the link still delivers. Whatever data and second legs still get through, at any of the shard's replicas, count as room for calls.
+As the queue grows, the shard defers reservations, which then return at 15% of the link's calls a second unless `feeder_mbit` is stated. Next it *thins* the newest calls to one frame in 100 ms, which it can undo. A queue at only one replica does not count, since each call has its other leg.
+
+A path that gets longer, random loss and other senders' traffic all look like such a queue. So thinning is a trial:
+
+| with calls thinned, the queue | the shard |
+|---|---|
+| Drains, and the link still delivers less than the whole calls need | Ends the calls that do not fit, once the shortage has lasted for 800 ms, and refuses others |
+| Drains faster than that | Ends none: another sender has yielded |
+| Stands | Thins more calls every 600 ms. If the link then only delivers less, it makes them all whole again. It tries no more for 16 s, unless the link gets worse. |
+
+Once calls have been ended, the link's limit is 90% of what it delivered. It grows slowly, to find new room, and ends after 32 s.

@@ -57,3 +57,21 @@ A first turn with only uplink should save a call between two UEs about 30 ms. It
 The overload proof fails (792). Four seeds each dropped all 200 established calls. The edge's core socket stayed about a second behind, since the anchors send a call's voice before the target has refused it. To refuse the call in the preparation is the next thing to try.
 
 Four starved audits lost no UE's session, where three before the fix of 2525 broke that rule 1, 18 and 76 times. They showed 2577. Two of them shared their two processors.
+
+## The order of work at level 6
+
+One loop drives an edge's lanes. It turns every millisecond, or every 2 ms while it has 200 calls and no handover. Another thread makes a busy loop's system calls. Work is taken in this order:
+
+1. What keeps a promise, in every turn: bars, and the timers, pages and questions that they need, and the Echo Requests that prove bills. Each has a queue of its own.
+2. Packets, for 5 ms at each socket, or 30 once they wait 160 ms; the ends of handovers, and UEs that ask for emergency services.
+3. Other handovers' messages, and idle moves. However full the loop is, these get an eighth of it, half once the oldest has waited 1 s, and at most three quarters. While packets wait 100 ms, a request for a new handover waits up to a second, and then behind the rest. It is refused after 2.5 s.
+4. Other UEs that wake, and then pages. A page's packet is kept meanwhile, and moves with its UE.
+
+| the loop | the edge |
+|---|---|
+| Spends 70% on packets, or 35% while signalling has been behind for 200 ms | Keeps each call to one replica of its core. A replica's failure is then heard, for up to about 200 ms. |
+| That, and packets have waited 80 ms, or 20 just after a takeover | Drops those, unbilled, but for a frame of each call in 100 ms. Those of calls from before the surge may wait twice as long, or four times while they send under a quarter of the uplink. |
+| That for 800 ms, and most are voice. For 3 s if its calls are of one age, and 10 s if it loses under 30%. | Ends its newest calls, down to 90% of what it carried, and refuses those that begin or arrive. It ends the older calls only if they are losing packets too. Each tries again about 2 s later. Emergency calls are exempt. |
+
+A refused call's uplink is dropped at the edge, and its downlink at its gateway. Its UE keeps its session and its data. `edge_calls_refused` and `edge_pages_queued` count what had to wait.
+Once 32,768 first messages wait, further ones are dropped, but for emergencies and barred UEs' answers, and their UEs ask again. `edge_openings_dropped` counts those.

@@ -103,3 +103,28 @@ A planned restart still silenced every call for 550 to 640 ms. The first guess w
 **Wrong guess.** The rig first dropped what reached a paused member. That lost Echo Responses, so downlink was written off, and looked like a fault of the pair. A socket keeps them.
 
 **1831 is not mended.** A pair is cut off with its plane, so an idle UE that has left unannounced is as lost as before.
+
+## Who goes on, at level 6
+
+Once its mirror has the copy, the active member enters a *pairing*. That names its *witnesses*: an odd number of the nodes of the core's first shard, which both members hear. A witness answers from its packet loop, needs no leader, and stores nothing.
+
+A member leaves a pairing in one of two ways. No clock decides which member that is. `spec/takeover.pml` is the model.
+
+- **It claims the pairing, and a majority of the witnesses grant it.** Each grants the first claim. The loser becomes an empty mirror. An active one first waits to hear that the winner has not released the pairing meanwhile.
+- **The mirror releases it.** The active member then goes on alone, and pairs again as soon as it can.
+
+| what happens | outcome |
+|---|---|
+| The active member dies, pauses or is cut off | The mirror claims after 50 ms, and takes over. |
+| The mirror does | The active member claims after 30 ms, and goes on alone. A mirror that returns within 2 s catches up with no new copy. |
+| The active member hears nothing, or no witness for 60 ms while the mirror does | The mirror takes it for silent. The active member claims only at witnesses that have just answered it, so it cannot win. |
+| The members lose each other | Both claim. The active one is usually first. |
+| The active member is stopped or restarted | It *yields:* it sends its last turn, and has the mirror claim at once. `baton restart` takes the mirror first. |
+| Its loop hangs for 3 s | It yields too. |
+| A witness restarts, or is away for 700 ms | The mirror releases the pairing, and the next has the witnesses that are left. With none, the edge has no mirror. |
+| Both members are killed, and keep their shared memory | Either goes on, even if every witness has restarted too. |
+| Both have no records | The first node begins when both have asked the witnesses. Either begins after 2 s in which they have not heard the other. |
+| A member hears its witnesses for 10 s, and they have forgotten its pairing | It cannot know whether the other has gone on. It gives up its records, and the UEs register again. |
+| A member that was alone returns, and the other has begun meanwhile | It gives up its records. A beginning outranks all that the witnesses have heard of, and by its date any that they have forgotten. While it has heard neither them nor the other for a second, a member that is alone refuses no unknown association or tunnel. |
+
+The active member sends only while its mirror's last answer is under 45 ms old. So it has stopped before a successor starts, unless it is paused in the write itself. That one turn then leaves late, and is not billed.

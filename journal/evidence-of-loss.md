@@ -61,3 +61,23 @@ Longer rounds make the bill worse in both directions, and none comes near the st
 one for each handover, ten a second beside the rounds', one after each burst, and all but one a minute to a gNB that never answers.
 
 A gNB that limits or reorders its answers came next: see [A limit is not a cut](a-limit-is-not-a-cut.md).
+
+## The rules at level 6
+
+Uplink is counted by its receiver, as for any phone. Downlink is counted when the edge sends it on N3. A packet that is kept for a page or a handover is not counted until then, and one that a gNB forwards is not counted again.
+
+Only evidence of loss takes a counted packet off the bill. That is an Error Indication for its tunnel, or a GTP-U Echo Request, before or behind it, which goes unanswered by a gNB that is known to answer. A limit on Echo depends on how much the edge asks, and a cut does not, so bursts of requests tell the two apart. The request behind follows within 20 ms, and the packet is not reported until then. After 600 ms with no answer the gNB's path is down, and the edge keeps further downlink.
+
+| the gNB | the packets that it has not answered for are |
+|---|---|
+| Has never answered | Billed at once |
+| Answers every request late, or the edge's own socket has dropped the answer | Billed |
+| Skips a request, or answers none for 10 s | Taken off the counts of the UE and of any phone that sent them. Their credit comes back. |
+| Refuses one by Error Indication | Likewise, for that UE |
+| Is down when the edge restarts, or a UE goes on elsewhere | Likewise |
+
+No handover waits for an answer. A last state lists those packets, and the target reports them when the source has sent its *verdict*. They wait for that through later handovers, and go unbilled only if the source loses its records or is away for 30 minutes. `spec/verdicts.pml` is the model.
+An edge that is stopped waits for one more answer. One that restarts takes the packets over, and bills them if the gNB answers its first request.
+
+The home keeps the greatest reading of each count, so only one edge at a time may add to one. An edge that thaws, or goes on without a last state, counts in a new *branch*, and the bill is the sum of the branches.
+An edge that the UE has left hands in whatever no core has saved, as a late report. An account has room for 1,024 branches. Once half are used, the home ends the session at its next handover, and the UE registers again.

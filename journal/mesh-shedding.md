@@ -57,3 +57,18 @@ over 20 s, so the second met calls with one leg. And a link that trickles is sil
 ## Replaced
 
 The two gates and crowding have given way to [one gate](one-gate.md).
+
+## Limits at level 6
+
+- Data and messages take one route, and noticing a fault takes a round trip. With 200 ms round trips they lose about 250 ms.
+- With two ground cores and no third, the second copy of each call between them crosses two feeders.
+- Leg 1 is shed a round trip after a link fills. If every feeder is too thin for both legs, frames are up to 100 ms late at first, and up to 50 ms about once a second, when the gate opens again.
+  With queues of only 10 ms, calls lose up to about 100 ms at first and up to 0.3% of their frames from then on, where one leg would have lost nothing.
+- Where even one leg does not fit, the throttle keeps whole about half of the calls that would, and does not favour those that were there first. A route that changes can cost all of them some frames.
+- A policer has no queue, so it cannot be told from random loss and no call is shed for it. With four times the calls that it lets through, messages take up to about 2 s.
+- Jitter that begins together with 2% of loss looks like a thin link. Leg 1 is then shed for some seconds, and up to a quarter of it later on.
+- Among hosts that stall for 60 ms or more, a feeder cut within a second of its relay's death can cost a few frames.
+- A cut that needs three or more relays drops calls. With two they are silent for 270 to 290 ms if their plane has lost most of its crosslinks, and otherwise for about 400. Sessions survive it.
+- One node that is cut off while its siblings answer is sought only through one relay, or by the way to a sibling.
+- Once any credentials have ended, a core that starts whole needs about 0.6 s more to use a one-way link, for the relayed cards, and some seconds more if datagrams are lost.
+- The first large burst of `Urgent` on a link may overrun a thin one: at 5 Mbit/s it silences calls for up to 160 ms, once.

@@ -57,3 +57,30 @@ The target was 20,000, so the pace is 25 ms.
 
 - Gateways and anchors go on sending to the issuer until a session ends. So rebalancing relieves the giver of gateways' counts only as sessions turn over.
 - Vouching covers one forwarder. In a later round a count can go by two, so no credit is given back and no barrier passed while such a round is open. A count that is stuck on both hops past the end of the round could still come after credit has been returned. It is billed all the same. [Bug 1262](bug-1262-a-count-on-two-hops.md) has what was done about it.
+
+## The steps at level 6
+
+Subscribers move by slots, in *rounds*. No shard both gives and takes in one round, so a swap takes two. A round is three versions of the layout:
+
+1. **Announce.** Everybody learns who takes which slots. Each taker gets a fresh *prefix* for its session ids, above all earlier ones, since receivers fence an address's sessions by their ids.
+2. **Open,** once that is in force everywhere and every shard has a lease from the takers. The givers send *parcels*, and half of the addresses that go with them.
+3. **Finish,** once they have sent everything. The slots and the other half are the takers'. A home with no slot passes its prefixes to its heir.
+
+One log entry removes up to 1,024 subscribers and puts their parcel in the taker's feed. A parcel has each one's row, session, tabs, holds, billed record ids, top-up keys, allowances and texts.
+
+    giver                       taker                     each core that holds the session
+      |------- parcel ----------->|                              |
+      |---------------------- LEFT ----------------------------->|  goes by the taker's lease
+      |                           |---------- ADOPTED ---------->|  reports to the taker
+      |<-------------------- END MARKER -------------------------|
+      |---- forwards that ------->|  applies the reports that it has parked
+      |------- CLEARED ---------->|  may take the session when the core's lease ends
+      |------- FLUSHED ---------->|  may believe the core's reckonings
+
+- A session stays until every shard has applied all that the giver has fed about it, and the giver awaits no drop or reckoning for it. That takes a second or two without a handover or a new profile.
+- The giver keeps a note of each session. It forwards what still comes through its log, behind the parcel, and redirects phones' requests at once.
+- Before the taker gives credit back or forgets a session, the homes that may forward its counts ask the same cores and gateways, and vouch for their answers. From the second rehoming on a count may pass two homes. So each vouches only once the other homes have applied its feed, and the taker then waits for a later answer in every home's feed.
+- An address in use is on loan. Its session's home returns it to the home whose block it is in. If that home's prefix is below the address's last session, the address rests at the borrower, which can only fix it again.
+- A giver cedes one run of its addresses in each range, taken as a ring. `apply` places that by a sample of the free ones, so that both homes get their shares of those.
+
+If the taker stops with a parcel on its way, those subscribers wait as if their home were down. `spec/rehoming.pml` is the model.

@@ -43,3 +43,63 @@ with 1,024 of them is the one that waits.
 - 20 of 360 prepaid calls dropped as they moved. The credit had really run out, but the phone told its user only once it had arrived, so the call was silent for no stated reason. It now says so at once.
 
 `spec/counts.pml` and `spec/receipts.pml` have these rules with tables of one or two rows.
+
+## The bounds at level 6
+
+### Between cores
+
+| limit | when it is reached |
+|---|---|
+| A phone's unsaved records: 256 | It takes no more. |
+| A phone's signals, records included and echoes of a profile not: 20 a second to one replica, after a burst of 100 | They are dropped, and the phone repeats them. |
+| SUCIs waiting at one node: 65,536, and 16,384 of one sender. It reveals 8,000 a second. Challenges in 10 s at one shard: 1,048,576. | The attach is refused as busy, and the phone tries again. |
+| A feed's backlog: 16,384 entries | Staging for that target waits. A phone that is already asking does not. |
+| A feed's backlog: 4,194,304 entries | Grants to that core wait, and changes to its subscribers are refused, except bars and deletions. |
+| Gateway incarnations in one account that only the sender's core has told of: 64 | A further one is refused, until the home hears from that gateway itself. |
+| Balances of one session within a week: 65,536 | Setting another is refused. |
+| Ended sessions at a home shard: 262,144, and four for each subscriber | All are still kept. A subscriber with 8,192 of them is refused an attach as busy. So is one with as many, on any shard, whose record numbers have 8,192 gaps. |
+| Open bytes on a flow whose receiver has not answered three CLOSEs: 64 kB | The phone sends no more data on it. Voice goes on, unless it ties up prepaid credit. |
+| The phones whose receipts an account tells apart: 32, and one more for each 20 bytes that its session has sent to phones, up to 1,024 | Further receipts are refused, and billed through the sender's sum. |
+| Waiting for a shard's log: 16 MiB. For a node's control loop: 131,072 messages, and behind them as many of the phones' signals. | More are shed, and their senders repeat them (`messages_shed`, `tasks_shed`). |
+| Large changes that wait at a leader: 64 MiB | More are shed, and their nodes repeat them. |
+| Plans: 4,096 | A new one is refused. |
+| A coverage plan: 1,048,576 cell moves | The announcement is refused. One of over 16,384 is added in parts of that size, and those that fitted stay. |
+| Cores: 9,999 | The federation file is refused. |
+
+### On the packet path
+
+| limit | when it is reached |
+|---|---|
+| A packet: 1,300 bytes, IPv4 | A longer one is fragmented where it comes in, or its sender is told. |
+| Packets kept for a phone that is between cores: 896, for 400 ms. By the phone, to send again: 64. | The oldest are lost. |
+| Packets held until their receiver is known: 256 for each, for 1 s. At a gateway, 32 MB a second in all, in which a new address counts as 600 bytes. | More are dropped. |
+| Receivers that a phone remembers: 64. Asks for phones that nobody answers: 10 a second. | It forgets the idlest phone, and never its gateways. The packets wait unasked. |
+| What a phone takes from all others that it has not answered: 1 MB, unless its plan allows more, and then 4 kB from each session | It refuses the rest, and has its replicas drop it until it answers. |
+| Flows that a phone remembers: all of its present epoch, at about 400 bytes each | It refuses none. Past 64 from gateways or from phones, a new one displaces one of an earlier epoch that has been quiet for 10 s. It forgets an address's earlier sessions as a gateway does. |
+| Downlink that a phone has not acknowledged: 256 kB for each replica, plus a sixteenth of what it has received in its session, up to 8 MiB; or 950 ms of it | More is dropped (`dropped_unacknowledged`). |
+| A gateway keeps the flow of each address's latest session, and an earlier one's until that has sent a packet an hour later | It refuses the earlier session from then on. |
+| A gateway counts a flow under its first balance and its latest 64 | It drops a packet that was paid from one in between. |
+
+### In a replica
+
+| limit | when it is reached | counter |
+|---|---|---|
+| An entry: 2 MiB | The proposal is refused. | `replica_proposals_refused` |
+| Proposed and not applied: 32 MiB. Queued for the leader's disk: 64 MiB | The proposal is refused. | `replica_proposals_refused` |
+| In flight to one follower: 16 MiB or 4,096 messages | The leader waits for that follower. | |
+| Replies that wait for one disk write: 1,024 | The reply is dropped, and the peer asks again. | `replica_replies_dropped` |
+
+### In the mesh
+
+| | frames | messages |
+|---|---|---|
+| used for | users' packets, each on leg 0 or leg 1 | Raft, signalling, feeds, usage |
+| largest | 1,373 bytes | 4 MiB |
+| delivery | at most once, in any order | at most once, in order for each peer and lane; lost segments are sent again |
+| sent | at the end of the loop's turn, bundled per peer | paced; `Urgent` never waits behind `Bulk` |
+| queue | 32 datagrams for 400 ms, only during a handshake | 32 MiB or 65,536 messages per peer and lane; 256 MiB per node, 320 for `Urgent` |
+| when full | the oldest are dropped | the new one is refused |
+
+Messages are best effort, so callers retry. A peer's queue is dropped when it restarts, or has been unreachable for 2 s. Their pace follows delay rather than loss, so that they build no queue in front of the calls. Inside a core, a wait for a packet loop does not slow them, since the log goes that way.
+
+No datagram is longer than 1,422 bytes, so a path with an MTU of 1,450 needs no ICMP. On a narrower path they are fragmented.

@@ -54,3 +54,33 @@ for up to 1.5 s, in 4 of 9 runs. A phone now moves at once to a replica that del
 
 **Found by 12,000 seeds, and not by 2,000.** While a new leader's disk was stuck, its follower answered each append with a short acknowledgement, and Raft answered that with the append. With a network that
 repeats messages, six seeds never ended. A short acknowledgement is now sent once, and the test limits the number of messages.
+
+## The rules at level 6
+
+A suspect cannot recover from one peer alone, as it may have committed entries with the other. So when a replica has been silent
+for 3.1 s, the leader *votes it out* by an entry in the log. The other two are then a *pair*, and every commit is on both.
+
+- Each is *bound* from the moment that it appends the entry: it does not follow the third, vote for it or count it. An entry
+  on a disk binds nobody, since the disk may be old.
+- Every 100 ms each gives the other a *pledge* to stay bound for 20 s. A follower first calls the third for 500 ms, and refuses if it answers.
+- A replica that holds a pledge knows that nothing commits without it. It gives itself forwarding leases, and *vouches* for a
+  partner that restarts, with a kept, old or empty disk. The new life recovers from it alone, and is bound like the old.
+- A pledge is shorter by the time for which its giver's disk or entries have been stuck. A pair that saves nothing therefore stops forwarding within 23 s.
+- The follower acknowledges only what the leader has synced too, so it can commit those entries by itself if the leader restarts.
+- The third returns as a learner, which gets entries and counts for nothing. When it has caught up, or answers the follower, the
+  pair release each other, and a second entry records that all three vote.
+
+The pair forms within 5 s of the loss. What happens at the next fault:
+
+| the next fault | forwarding at the survivor | the log |
+|---|---|---|
+| One of the pair restarts within 3 s | Goes on, however long the recovery takes | Goes on after the recovery |
+| It restarts within 20 s | Goes on. If the leader died with an entry in flight, it stops from 3 s until the leader's process is back. | Goes on after the recovery |
+| It stays away longer, or both restart | Stops | Waits until the third is back or replaced |
+| It dies, and the third returns without having restarted | As for a restart within 20 s | Goes on with the third, 21 s after the death |
+
+The limit of 20 s cannot be lifted. A survivor cannot tell a partner that was switched off from one that went on with the third and
+then lost its disk, except by the time that has passed. The last row is the price: three fixed voters would go on after 1 s.
+
+Shards of five or more need no pair: with one dead and one restarting they keep a majority. In a shard of two or four, that
+restart waits for the dead node, and so it does in any shard that is down to a bare majority.

@@ -5,6 +5,21 @@
 // Every host of a run goes through the same phases, each with its own share of
 // the processes. The first host decides when a phase is over, and one machine
 // alone is simply a run whose only host is the first.
+//
+// A host may be marked `=phones`, `=nodes`, `=gateways` or `=site-N`. One with no mark runs both phones and nodes. A shard's replicas
+// go on different hosts if there are enough. The scenario's link delays come on top of the real network's.
+//
+// The first host listens on `--port`, and each process takes ports after it. The hosts exchange credentials and results over plain
+// HTTP, so set `BATON_LAB_SECRET` on each if the network is not yours alone. Each host checks its own subscribers, and the first merges
+// the results. Wall clocks may differ.
+//
+// Faults from outside the scenario:
+//   - A `nodes` host is partitioned or paused. The run goes on. The host gives up after 5 minutes without the first.
+//   - A `nodes` host loses power or is replaced. Start the same command again. It notices that it has been in the run, and restarts its
+//     nodes on whatever their disks hold. If it never returns, `cost` leaves it out. A failure that it had seen still fails the run.
+//   - The first host, or one with phones or gateways, is lost. The run fails with status 2.
+//
+// The checker is not told of these faults, so it excuses nothing for them.
 package lab
 
 import (

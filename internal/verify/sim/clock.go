@@ -1,9 +1,3 @@
-// Package sim runs a small federation on simulated time, links and disks. The
-// nodes' drivers, the mesh, the gateway and the phones are the product's own; only
-// the sockets and the disks are stand-ins. One goroutine runs one world,
-// and all its randomness comes from one seed, so a seed replays exactly.
-//
-// The product never imports this package.
 package sim
 
 import (

@@ -1,4 +1,3 @@
-// Package judge holds a record to Baton's promises. It knows the product from its documents alone.
 package judge
 
 import (
@@ -18,7 +17,7 @@ import (
 // Rule names one check, as promise/aspect.
 type Rule string
 
-// The rules. docs/design/audit.md states each.
+// The rules. doc.go states each.
 const (
 	OneCorePerEpoch   Rule = "single_owner/one_core_per_epoch"
 	OldOwnerStops     Rule = "single_owner/old_owner_stops"

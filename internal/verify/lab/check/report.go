@@ -1,5 +1,3 @@
-// Package check judges a lab run from its history alone, and writes the report.
-// It trusts no core's counters: only the report's cost, and the causes of silences, come from the nodes.
 package check
 
 import (
@@ -10,7 +8,7 @@ import (
 // ReportFile is the report's name in a run's output directory.
 const ReportFile = "report.json"
 
-// Report is the verdict on a run. docs/design/history.md defines every field.
+// Report is the verdict on a run. doc.go defines every field.
 type Report struct {
 	Format   int     `json:"format" expect:"-"`
 	Scenario string  `json:"scenario"`

@@ -11,7 +11,7 @@ import (
 	"baton/internal/verify/lab/machine"
 )
 
-// Verdict is the outcome of a run. docs/design/lab.md gives the rule.
+// Verdict is the outcome of a run. doc.go gives the rule.
 type Verdict string
 
 // The verdicts.

@@ -1,9 +1,3 @@
-// Package explain names the cause of each long silence of a lab run. It goes by the flight recorders and by what
-// the phones saw. It is never told of the scenario's faults, so it works as well on those that nobody injected.
-//
-//	findings.go  turns the recorders' events into spans of time in which a process or a link was in trouble
-//	path.go      says which of those lay on a call's way, and on which of its legs
-//	cause.go     picks the one that best accounts for a silence
 package explain
 
 import (
@@ -74,7 +68,7 @@ const (
 	Unexplained Verdict = "unexplained" // nothing that stops packets is recorded on the call's way
 )
 
-// Report is the `silences` of a lab report. docs/design/flight.md defines its fields.
+// Report is the `silences` of a lab report. doc.go defines its fields.
 type Report struct {
 	Count       uint64    `json:"count"`
 	Explained   uint64    `json:"explained"`

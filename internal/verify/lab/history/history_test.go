@@ -110,9 +110,9 @@ func TestAHistoryIsNotOverwritten(t *testing.T) {
 	}
 }
 
-// A stranger writes a checker from the manual, so it must give every line's columns as they are.
-func TestTheManualListsEveryLayout(t *testing.T) {
-	manual, err := os.ReadFile("../../../../docs/design/history.md")
+// A stranger writes a checker from the package's doc comment, so it must give every line's columns as they are.
+func TestTheDocCommentListsEveryLayout(t *testing.T) {
+	manual, err := os.ReadFile("doc.go")
 	must(t, err)
 	layouts := []string{text(naming, Phone{}), text(naming, Action{}), text(naming, Bill{}), text(naming, Sample{})}
 	for _, e := range eventLayouts() {
@@ -120,7 +120,7 @@ func TestTheManualListsEveryLayout(t *testing.T) {
 	}
 	for _, layout := range layouts {
 		if want := "`" + strings.ReplaceAll(layout, "\t", " ") + "`"; !bytes.Contains(manual, []byte(want)) {
-			t.Errorf("docs/design/history.md lacks %s", want)
+			t.Errorf("doc.go lacks %s", want)
 		}
 	}
 }

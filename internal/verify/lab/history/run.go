@@ -1,7 +1,3 @@
-// Package history is the record of a lab run: what phones, far ends, the
-// operator's client and the billing export saw, and what the lab did to the
-// federation. It writes and reads the files that docs/design/history.md describes,
-// and judges nothing.
 package history
 
 import (

@@ -1,7 +1,3 @@
-// Package scenario reads a lab scenario and compiles it into a Plan: who the
-// phones are, what covers them when, and whom each event reaches. A Plan is a
-// pure function of the scenario, so runner, crowds and checker each compute
-// their own. All times are offsets from the start of the run's clock.
 package scenario
 
 import (
@@ -168,7 +164,7 @@ type Bound struct {
 func (s *Scenario) CheckExpect(inReport func(field string) bool) error {
 	for _, b := range s.Expect {
 		if !inReport(b.Field) {
-			return s.errorAt(b.line, "the report has no field %q; docs/design/history.md lists them", b.Field)
+			return s.errorAt(b.line, "the report has no field %q; go doc ./internal/verify/lab/check lists them", b.Field)
 		}
 	}
 	return nil
