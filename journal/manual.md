@@ -34,3 +34,18 @@ One flag, `--recover`, was considered. It cannot work: an empty database that ha
 - The hand-written pages still have 59,000 words. The lab's, the history's and the protocol's are the longest, and much of them keeps the old terse style.
 - Under systemd a first start is a file in `/run` that the operator must remove.
 - Tests check that the guides' commands and flags exist, and their links. No test runs the guides from end to end.
+
+## Cutting the design pages to a third
+
+**The problem.** The manual had grown to 95,000 words, of which the 22 design pages had 37,500. A reviewer called them a private language. Each fix had added a sentence with its threshold, so a rule and its tuning looked equally important.
+
+| What | Words before | Where it went, and why |
+|---|---|---|
+| The lab's file formats, report fields and scenario keys; the audit's and the simulation's checks | About 14,000 | Doc comments of those packages, 12,000 words, nearly unchanged. Only a checker's author needs them, and whoever changes a field sees them there. That shortens the manual, and not the repository. |
+| Bounds, measured limits and tables of rare cases | About 5,000 | The journal entry of each decision, under a heading that says "at level 6". They are not kept current. |
+| Thresholds that restate a constant | | Deleted. |
+| Invariants and reasons | The rest | Rewritten, with the problem first and the field's own nouns. |
+
+Trimming sentences was not tried again: that is what had made them cryptic. Topics were dropped instead, and 22 pages became 14. The protocol's rules kept their numbers, since transcripts and tests cite them.
+
+The promises had come to name open bugs as exceptions. A checker could then excuse a bug by citing the page, so those are now only in the known issues.

@@ -18,7 +18,7 @@ The only way out was to restore a backup into a new federation, which ends every
 
 ## What was built
 
-Four versions of the layout, in docs/design/anchors.md. There is no new frame, feed entry or command. An ordinary packet does no more work: each new test comes after the comparison with the first anchor has failed.
+Four versions of the layout, in docs/design/rehoming.md. There is no new frame, feed entry or command. An ordinary packet does no more work: each new test comes after the comparison with the first anchor has failed.
 
 Reading the code against the sketch found four things that a copy of the homes' routes does not carry:
 

@@ -13,7 +13,7 @@ Yet its move is to be timed by its commit.
 | **Notes on N3, among the packets** | The same, and in order. No goroutine in the edge. | A lost note leaves a gap, so they are numbered and a gap fails the run. | Built |
 
 The UE decides when a session begins and ends, its address, and when it leaves a cell. A gNB decides when a packet came and from which core. Notes add only what those cannot see, and complete no move: the UE must then get a packet.
-So all the old judges run unchanged, and two rules are stricter. [history.md](../docs/design/history.md#standard-ues) has the table.
+So all the old judges run unchanged, and two rules are stricter. [The checker](../internal/verify/lab/check/doc.go) lists them.
 
 The order on N3 is easy to break. When voice was given DSCP 46, the socket sent it in a run of its own, ahead of the notes, and runs failed with "served under epoch 0".
 
