@@ -122,7 +122,7 @@ func skyReportCommand(dir *string) *cobra.Command {
 	ground := groundFlags(cmd)
 	span := cmd.Flags().Duration("for", 24*time.Hour, "how much of the sky's own time to follow, from its start or from the epoch of real satellites")
 	planes := cmd.Flags().Int("planes", 0, "how many planes the ring has")
-	by := cmd.Flags().String("by", "", "also list each `cell` or plane")
+	by := cmd.Flags().String("by", "", "also list the figures of each `cell|plane`")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every cell and plane")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *span < time.Minute || *span > longestSurvey {

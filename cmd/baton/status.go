@@ -26,7 +26,7 @@ func statusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print everything that the leaders report")
-	all := cmd.Flags().Bool("all", false, fmt.Sprintf("list every shard and every trouble, also where there are over %d", mostLines))
+	all := cmd.Flags().Bool("all", false, fmt.Sprintf("list every shard and every problem, also where there are over %d", mostLines))
 	dir := dirFlag(cmd)
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		c.Patience, c.Brief = time.Second, !*asJSON

@@ -247,7 +247,7 @@ func subscriberCells(s model.SubscriberView) []any {
 
 func subscriberListCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "List subscribers whose IMSI or MSISDN begins with PREFIX", Args: cobra.MaximumNArgs(1)}
-	limit := cmd.Flags().Uint("limit", 50, "the most to show; `export` gives all")
+	limit := cmd.Flags().Uint("limit", 50, "the most to show; baton subscriber export gives all")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		var t table
 		t.row(subscriberColumns...)

@@ -200,7 +200,7 @@ func textMailboxCommand(dir *string) *cobra.Command {
 func textSMPPCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "smpp APPLICATION", Short: "Serve an application by SMPP 3.4; $BATON_TOKEN must be its own", Args: cobra.ExactArgs(1),
-		Long: "Clients bind with the application's name as their system_id. Run one of these for an application, since two would both deliver its letters.",
+		Long: "Clients bind with the application's name as their system_id. Run one of these for an application, since two would both deliver its texts.",
 	}
 	flags := cmd.Flags()
 	listen := flags.String("listen", "127.0.0.1:2775", "the `address` for clients")

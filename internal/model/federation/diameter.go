@@ -25,7 +25,7 @@ type Diameter struct {
 
 // DiameterListener is where one node does.
 type DiameterListener struct {
-	Node string         `yaml:"node"` // its name
+	Node string         `yaml:"node"` // the name of a ground node
 	At   netip.AddrPort `yaml:"at"`   // a TCP address and port of its machine
 }
 
@@ -50,11 +50,11 @@ const (
 // DiameterPeer is a CSCF.
 type DiameterPeer struct {
 	Host        string     `yaml:"host"`                   // its Origin-Host
-	Role        CSCFRole   `yaml:"role"`                   // pcscf may ask for voice flows, icscf where a subscriber is registered, and scscf for IMS keys and profiles
-	Address     netip.Addr `yaml:"address"`                // that it connects from
+	Role        CSCFRole   `yaml:"role"`                   // pcscf, which may use Rx; icscf, which may look subscribers up; or scscf, which may also get their IMS keys
+	Address     netip.Addr `yaml:"address"`                // the address that it connects from
 	URI         string     `yaml:"uri,omitempty"`          // scscf: its SIP URI, which it gives as Server-Name
 	Certificate string     `yaml:"certificate,omitempty"`  // the SHA-256 fingerprint of its TLS certificate; it then speaks TLS, as must all at its address
-	TrustedLink bool       `yaml:"trusted_link,omitempty"` // true lets it speak in clear from beyond loopback, where IPsec or a private network guards its address and the keys
+	TrustedLink bool       `yaml:"trusted_link,omitempty"` // true lets it speak in clear from beyond loopback, as over IPsec or a private network
 }
 
 // SCSCF returns the name under which homes store an S-CSCF. It follows from the host, so it outlasts edits of the list.

@@ -41,8 +41,8 @@ type IMS struct {
 	PCSCF              []netip.Addr   `yaml:"pcscf,omitempty"`               // up to 4 P-CSCFs; those that are emergency destinations are for emergency sessions
 	Hosts              []netip.Prefix `yaml:"hosts,omitempty"`               // further prefixes that IMS sessions reach, such as media relays
 	Addresses          *netip.Prefix  `yaml:"addresses,omitempty"`           // the addresses of IMS sessions; one prefix of this length must hold every pool (default 10.64.0.0/10)
-	EmergencyAddresses *netip.Prefix  `yaml:"emergency_addresses,omitempty"` // those of emergency sessions, in the same way (default 10.128.0.0/10)
-	Diameter           Diameter       `yaml:"diameter,omitempty"`            // Cx and Rx
+	EmergencyAddresses *netip.Prefix  `yaml:"emergency_addresses,omitempty"` // the addresses of emergency sessions, under the same rule (default 10.128.0.0/10)
+	Diameter           Diameter       `yaml:"diameter,omitempty"`            // the nodes and CSCFs that speak Cx and Rx
 }
 
 // HasIMS reports whether UEs may have IMS sessions.

@@ -14,7 +14,9 @@ import (
 // fileSections pairs the parts of the file that an operator writes with their types.
 var fileSections = []struct{ heading, typeName string }{
 	{"Top level", "File"}, {"cores", "Core"}, {"pool", "Pool"}, {"capacity", "Capacity"}, {"shards", "Shard"}, {"nodes", "Node"},
-	{"edge", "EdgeConfig"}, {"gnbs", "GNB"}, {"access", "Access"}, {"destinations", "Destinations"}, {"partners", "Partner"},
+	{"edge", "EdgeConfig"}, {"gnbs", "GNB"}, {"access", "Access"},
+	{"ims", "IMS"}, {"diameter", "Diameter"}, {"listen", "DiameterListener"}, {"peers", "DiameterPeer"},
+	{"destinations", "Destinations"}, {"partners", "Partner"},
 }
 
 func TestTheReferenceIsCurrent(t *testing.T) {

@@ -66,7 +66,7 @@ func (s scrape) edges(status admin.NodeStatus) {
 		}
 		s.gaugeBy("edge_mirrored", "1 if an edge of two nodes has a mirror that could take over.", "edge", s.topology.NodeName(id), float64(count(report != nil && report.HasMirror())))
 		for i, member := range members {
-			s.gaugeBy("edge_member_up", "1 if a member of such an edge serves, or is heard by the one that does.", "member", s.topology.NodeName(member), float64(count(report != nil && report.Runs(i))))
+			s.gaugeBy("edge_member_up", "1 if a member of a mirrored edge serves, or is heard by the one that does.", "member", s.topology.NodeName(member), float64(count(report != nil && report.Runs(i))))
 		}
 	}
 }

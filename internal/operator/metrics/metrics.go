@@ -130,7 +130,7 @@ func (s scrape) serving(status admin.NodeStatus) {
 	s.gauge("open_grants", "Served sessions whose next owner is already granted.", status.Granted)
 	s.gauge("outbox_records", "Usage records saved here and not yet in a home's ledger.", status.OutboxRecords)
 	if a := status.Admission; a != nil {
-		s.gauge("calls_admitted", "Calls that have a place at the shard. Only its leader says.", a.Calls)
+		s.gauge("calls_admitted", "Calls that the shard has admitted. Only its leader reports this.", a.Calls)
 		s.gauge("calls_expected", "The most calls that the moves of the next five minutes will leave the shard with.", a.Expected)
 		if a.Budget != 0 {
 			s.gauge("call_budget", "Calls that the shard has room for, if it knows of a limit.", a.Budget)
