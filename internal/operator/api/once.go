@@ -39,7 +39,7 @@ type operationCount struct {
 func newOnceOnly(n Node) *onceOnly { return &onceOnly{Node: n} }
 
 var (
-	errLate      = fmt.Errorf("%w in time, and will not make the change now", admin.ErrUnavailable)
+	errLate      = fmt.Errorf("%w in time; it may have made the change, and will not make it later", admin.ErrUnavailable)
 	errForgotten = fmt.Errorf("%w before it had forgotten whether it made the change; for a new request with a key, send %s: 0", admin.ErrUnavailable, model.AgeHeader)
 )
 
