@@ -58,6 +58,7 @@ const (
 	AttachesEnd       Rule = "service/attaches_end"
 	AllAnswer         Rule = "service/roll_call"
 	TextsArrive       Rule = "texts/none_lost"
+	TextsDelivered    Rule = "texts/delivered"
 	TextsOnce         Rule = "texts/once"
 	TextsInOrder      Rule = "texts/in_order"
 	TextsIntact       Rule = "texts/intact"
@@ -79,7 +80,7 @@ var Rules = slices.Concat([]Rule{
 	SessionSurvives, NotStranded, RecordsOnce, NotOverbilled, NotUnderbilled, LedgerStands, CutOffRefuses, CutOffServes,
 	CutOffCarries, CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, AsWritten, RepeatsOnce, PlansAgree,
 	RestoresWhole, RestoresOnce, PhonesReturn, NothingReissued, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
-	CallsSurvive, AttachesEnd, AllAnswer, TextsArrive, TextsOnce, TextsInOrder, TextsIntact, TextsBilled, ReportsTrue,
+	CallsSurvive, AttachesEnd, AllAnswer, TextsArrive, TextsDelivered, TextsOnce, TextsInOrder, TextsIntact, TextsBilled, ReportsTrue,
 	ApplyEnds, ReshapeKeepsCalls, OneHomeEach, RetiredIsEmpty, UpgradeEnds, UpgradeKeepsCalls, EdgesConform, AssociationLasts,
 }, forUEs(sharedWithUEs))
 
@@ -88,7 +89,7 @@ var (
 	// prompt lists the rules that demand service in time, which a machine that is full may be unable to give.
 	prompt = withUEs(NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CallsSurvive, AttachesEnd, ReshapeKeepsCalls, UpgradeKeepsCalls)
 	// final lists those about the roll call, in which a phone has four tries. Only a want of time during that excuses them.
-	final = withUEs(HomeAgrees, CreditLasts, AllAnswer)
+	final = append(withUEs(HomeAgrees, CreditLasts, AllAnswer), TextsDelivered)
 	// timed lists those that rest on when the recorder saw something.
 	timed = append(withUEs(OldOwnerStops, CutOffRefuses, CutOffStops, BitesInTime), prompt...)
 )

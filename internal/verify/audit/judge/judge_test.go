@@ -549,6 +549,24 @@ func TestWhatDiedWithBothAPhoneAndItsCoreMayBeSpentAgain(t *testing.T) {
 	}
 }
 
+// Bug 2577. The payer ends 200 bytes over what was confirmed.
+func TestATopUpThatFailedCountsOnlyIfTheBalanceHasItWhole(t *testing.T) {
+	for _, x := range []struct {
+		askedAt           time.Duration
+		inBalance         int64
+		addsUp, mayBeUsed bool
+	}{{1 * s, 300, true, true}, {1 * s, 0, true, false}, {1 * s, 299, false, false}, {1 * s, 600, false, false}, {20 * s, 300, true, false}} {
+		st := sound()
+		st["payer down"].Bytes = 5200
+		st["payer view"].Balance += x.inBalance
+		st["503"] = &record.Event{Kind: record.Failed, Phone: st["payer view"].Phone, Since: x.askedAt, At: 30 * s, Bytes: 300}
+		broken := st.judge(t, "").Broken()
+		if slices.Contains(broken, BalanceAddsUp) == x.addsUp || slices.Contains(broken, CreditBinds) == x.mayBeUsed || !slices.Contains(broken, ChangesLast) {
+			t.Errorf("%+v breaks %v", x, broken)
+		}
+	}
+}
+
 func TestBadInputIsRefused(t *testing.T) {
 	for _, line := range []string{"cut c 1 2", "melt a 1 2", "cut a 2 1", "cut a 1"} {
 		if _, err := ParseFaults(header, line); err == nil {

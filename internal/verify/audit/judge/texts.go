@@ -111,7 +111,10 @@ func (c *court) textEnded(t *letter, mailboxes map[int]record.Event) {
 	reportWaits := func() bool {
 		from.Bytes--
 		mailboxes[t.sent.Phone] = from
-		return from.Bytes >= 0 && !c.alwaysServed(t.sent.Phone)
+		if from.Bytes >= 0 {
+			c.hold(TextsDelivered, !c.alwaysServed(t.sent.Phone), t.sent, "the report of text %d still waits in its mailbox", t.sent.Position)
+		}
+		return from.Bytes >= 0
 	}
 	switch {
 	case t.report != nil:
@@ -124,7 +127,9 @@ func (c *court) textEnded(t *letter, mailboxes map[int]record.Event) {
 		return
 	}
 	ended := t.read != nil || t.failed()
-	if !ended && to.Units > 0 && !c.alwaysServed(t.sent.Partner) {
+	waits := !ended && to.Units > 0
+	c.hold(TextsDelivered, !waits || !c.alwaysServed(t.sent.Partner), t.saved, "text %d still waits in the mailbox of phone %d", t.sent.Position, t.sent.Partner)
+	if waits {
 		to.Units--
 		ended, mailboxes[t.sent.Partner] = true, to
 		c.Figures["texts that wait in a mailbox at the end"]++

@@ -10,7 +10,13 @@ import (
 var textSpoilers = []spoiler{
 	{TextsArrive, "lost", func(st story) { delete(st, "long read") }},
 	{TextsArrive, "not in the mailbox", func(st story) { st["mailbox"].Units = 0 }},
-	{TextsArrive, "left in a served phone's mailbox", func(st story) { delete(st, "long read"); st.again("mailbox", 81*s).Phone = 3 }},
+	{TextsDelivered, "reported to a served phone's mailbox", func(st story) {
+		sender := st["text report"].Phone
+		delete(st, "text report")
+		e := st.again("mailbox", 81*s)
+		e.Phone, e.Units, e.Bytes = sender, 0, 1
+	}},
+	{TextsDelivered, "left in a served phone's mailbox", func(st story) { delete(st, "long read"); st.again("mailbox", 81*s).Phone = 3 }},
 	{TextsOnce, "twice", func(st story) { st.again("text read", 30*s) }},
 	{TextsOnce, "reported twice", func(st story) { st.again("text report", 30*s) }},
 	{TextsInOrder, "overtaken", func(st story) { st["text read"].At = 25 * s }},
@@ -59,6 +65,20 @@ func TestATextMayBePassedOnlyAfterARestartBesideACoreThatWasCutOff(t *testing.T)
 		}
 		if slices.Contains(st.judge(t, c.faults).Broken(), TextsInOrder) != c.broken {
 			t.Errorf("%+v", c)
+		}
+	}
+}
+
+// Bug 2577.
+func TestAStarvedRollCallExcusesATextThatWaitsButNotOneThatIsGone(t *testing.T) {
+	for waits, broken := range [][]Rule{{TextsArrive}, nil} {
+		st := sound()
+		delete(st, "long read")
+		box := st.again("mailbox", 81*s)
+		box.Phone, box.Units = 3, uint32(waits)
+		st["full"] = &record.Event{Kind: record.Crowded, At: 80 * s}
+		if v := st.judge(t, ""); !slices.Equal(v.Broken(), broken) || slices.Contains(v.Unjudged, TextsDelivered) != (waits == 1) {
+			t.Errorf("with %d in the mailbox:\n%v", waits, v)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -228,7 +229,7 @@ func (c *court) credit(l *life) {
 	if l.Bytes == 0 {
 		return
 	}
-	topUps := l.of(record.Change)
+	topUps := l.topUps()
 	paid, billed, carried, forgiven := l.Bytes, int64(0), int64(0), int64(0)
 	worst, ahead := l.Event, int64(0)
 	for _, e := range l.events {
@@ -259,4 +260,35 @@ func (c *court) credit(l *life) {
 			c.hold(CreditBinds, ahead == 0, worst, "it had got %d bytes more than it had paid for and its faults allow", ahead)
 		}
 	}
+}
+
+// topUps returns those that were made, in the order in which they were asked for. One that ended with a 503 may or may not have
+// been made, so it counts if the last balance has it whole.
+func (l *life) topUps() []*record.Event {
+	unexplained := -l.Bytes
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Change:
+			unexplained -= e.Bytes
+		case record.Bill:
+			unexplained += e.Up + e.Down
+		case record.View:
+			unexplained += e.Balance
+		}
+	}
+	made, _ := addingUpTo(unexplained, l.of(record.Failed))
+	made = append(made, l.of(record.Change)...)
+	slices.SortStableFunc(made, func(a, b *record.Event) int { return cmp.Compare(a.Since, b.Since) })
+	return made
+}
+
+// addingUpTo returns some of the top-ups that come to exactly so many bytes, if any do.
+func addingUpTo(bytes int64, topUps []*record.Event) (some []*record.Event, found bool) {
+	if bytes <= 0 || len(topUps) == 0 {
+		return nil, bytes == 0
+	}
+	if some, found = addingUpTo(bytes-topUps[0].Bytes, topUps[1:]); found {
+		return append(some, topUps[0]), true
+	}
+	return addingUpTo(bytes, topUps[1:])
 }

@@ -96,7 +96,7 @@ const (
 	// Change was asked at Since and answered at At: Text, Version, Bytes (of a top-up), Core (the home that a Create names),
 	// and Barred, NoVoice and NoData for what is forbidden afterwards.
 	Change Kind = "change"
-	// Failed is a request that was refused or never answered: Text.
+	// Failed is a request that was refused or never answered: Since, Text, Bytes (of a top-up).
 	Failed Kind = "failed"
 	// Bill is one reading of a ledger's entry: Home, Position, Node (the serving shard's
 	// first), Session, Epoch, Address, and Record and Units, or Up and Down. A text has Units, and Text is SentText or ReceivedText.
