@@ -32,8 +32,8 @@ func (e *Edge) hearCore() (heard bool) {
 			e.groundAnswered(event.Edge, event.Roaming)
 		case event.Kind == proxy.Vector:
 			e.challengeStranger(event.Vector)
-			e.vectorGiven(u, event.Vector)
-			e.vectorGivenForCopy(event.Vector)
+			e.vectorGiven(u, &event.Vector.Vector)
+			e.vectorGivenForCopy(&event.Vector.Vector)
 		case event.Kind == proxy.Sought:
 			e.sought(event.Session)
 		case u != nil:

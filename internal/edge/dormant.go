@@ -28,7 +28,12 @@ const lateSpread = 2 * time.Second
 func (e *Edge) keepDormant(event *proxy.Event) {
 	e.dropDormant(event.Session)
 	r := &e.keeper.ue
-	if *r = (record{}); wire.Decode(event.Data, r) != nil {
+	*r = record{}
+	var content wire.Coder = r
+	if event.Sealed {
+		content = (*outline)(&r.context)
+	}
+	if wire.Decode(event.Data, content) != nil {
 		return // its edge has kept nothing of it yet
 	}
 	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}

@@ -131,6 +131,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.SetOutline(outlineOf)
 	e.setProxy(p, cfg.Topology)
 	return e, nil
 }

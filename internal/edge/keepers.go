@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
 )
@@ -84,4 +85,55 @@ func (e *Edge) sought(id session.ID) {
 	for _, g := range e.gnbs {
 		e.pageAt(g, names)
 	}
+}
+
+// outline is what a keeper can read of a UE's context. It has the NAS keys, as any former edge may, and not K_AMF, from which come
+// the keys of the radio and of the session's usage. The rest is sealed: see proxy/sealed.go.
+type outline context
+
+// Code implements wire.Coder.
+func (x *outline) Code(c *wire.Codec) {
+	x.security.codeNASKeys(c)
+	if wire.Optional(c, &x.former) {
+		x.former.codeNASKeys(c)
+	}
+	wire.Int(c, &x.tmsi)
+	wire.Int(c, &x.formerTMSI)
+	wire.Int(c, &x.challenges)
+	c.Bool(&x.roamer)
+	if c.Reading() && (*context)(x).unauthenticated() {
+		c.Fail()
+	}
+}
+
+// isOutline reports whether a context has been read from one.
+func (x *context) isOutline() bool { return x.security.kamf == [32]byte{} && !x.unauthenticated() }
+
+// staysSealed reports whether it is the outline of a roamer, whose home can lock no key with an answer that only its partner knows.
+func (x *context) staysSealed() bool { return x.roamer && x.isOutline() }
+
+// outlineOf is a proxy.Outline.
+func outlineOf(data []byte) []byte {
+	var r record
+	if wire.Decode(data, &r) != nil {
+		return nil
+	}
+	return wire.Append(nil, (*outline)(&r.context))
+}
+
+// unseal gives a rescue the whole of its copy, once the SIM has answered. It fails if a later epoch's copy has come since the challenge.
+func (e *Edge) unseal(f *fetch) bool {
+	r := f.rescue
+	var whole record
+	if wire.Decode(e.proxy.Unseal(r.session, r.vector.LockedKey.LockedBy(r.kamf)), &whole) != nil {
+		return false
+	}
+	keys := whole.context.verifier(f.message.NAS)
+	if keys == nil {
+		return false
+	}
+	whole.context.challenges = r.context.challenges
+	r.context, r.service, r.after = whole.context, whole.service, *keys
+	r.after.openFirst(f.message.NAS)
+	return true
 }

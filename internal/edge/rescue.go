@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -36,12 +37,12 @@ type rescue struct {
 	after   security // the context that verifies that message, as it left it
 	ksi     uint8    // of the new key
 
-	vector *peer.Vector // once the UE has been challenged
-	endsAt mono.Time    // likewise
-	visit  *visit       // of a roamer: see roamerrescue.go
-	ue     *ue          // once it has answered rightly
-	kamf   [32]byte     // likewise
-	keyed  bool         // it has been sent Security Mode Command
+	vector *peer.KeeperVector // once the UE has been challenged
+	endsAt mono.Time          // likewise
+	visit  *visit             // of a roamer: see roamerrescue.go
+	ue     *ue                // once it has answered rightly
+	kamf   [32]byte           // likewise
+	keyed  bool               // it has been sent Security Mode Command
 }
 
 // proofWait is how long a UE has to answer.
@@ -78,7 +79,7 @@ func (x *context) nextKeySet(inUse uint8) uint8 {
 
 // copyFor returns the copy from which a stranger could be rescued, or a nil context.
 func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
-	if d := e.dormantFor(f.name, f.message.NAS); d != nil && (d.isDue || e.isLost(f, d.holder)) {
+	if d := e.dormantFor(f.name, f.message.NAS); d != nil && !d.context.staysSealed() && (d.isDue || e.isLost(f, d.holder)) {
 		return d.session, &d.context, d.service
 	}
 	if u := e.sender(f.name, f.message.NAS); u != nil {
@@ -112,7 +113,7 @@ func (r *rescue) isUnderWay(now mono.Time) bool {
 }
 
 // challengeStranger takes the home's answer, if it is for a rescue.
-func (e *Edge) challengeStranger(v *peer.Vector) {
+func (e *Edge) challengeStranger(v *peer.KeeperVector) {
 	c := e.requester(v.Number)
 	if c == nil || c.fetch == nil {
 		return
@@ -147,7 +148,7 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 		e.roamerAnswered(f, pdu)
 		return
 	}
-	answered, resStar := answerIn(r.after, pdu, r.vector)
+	answered, resStar := answerIn(r.after, pdu, &r.vector.Vector)
 	switch {
 	case !answered, resStar == nil && f.isAmbiguous():
 		e.counters[NASRefused]++
@@ -164,7 +165,10 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 func (e *Edge) takeOver(f *fetch) {
 	r := f.rescue
 	e.touchConn(f.conn)
-	phone := e.proxy.Rescue(e.now, r.session)
+	var phone proxy.UE
+	if !r.context.isOutline() || e.unseal(f) {
+		phone = e.proxy.Rescue(e.now, r.session)
+	}
 	if phone == 0 {
 		e.release(f.conn, n2.NASUnspecified) // its next try fetches it, or has it register again
 		return

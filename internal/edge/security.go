@@ -59,6 +59,29 @@ func (s *security) Code(c *wire.Codec) {
 	}
 }
 
+// codeNASKeys codes only what opens the UE's messages.
+func (s *security) codeNASKeys(c *wire.Codec) {
+	if !c.Reading() {
+		s.deriveNASKeys()
+	}
+	c.Fixed(s.kenc[:])
+	c.Fixed(s.kint[:])
+	wire.Int(c, &s.ksi)
+	wire.Int(c, &s.nea)
+	wire.Int(c, &s.nia)
+	wire.Int(c, &s.uplink)
+	wire.Int(c, &s.downlink)
+	if s.nea > 3 || s.nia > 3 {
+		c.Fail()
+	}
+}
+
+func (s *security) deriveNASKeys() {
+	if s.kint == [16]byte{} {
+		s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia)
+	}
+}
+
 // setKey starts a new context, with the same ngKSI and algorithms.
 func (s *security) setKey(kamf [32]byte) {
 	*s = security{kamf: kamf, ksi: s.ksi, nea: s.nea, nia: s.nia}
@@ -105,9 +128,7 @@ func (c capabilities) forGNB() n2.Algorithms {
 
 // at returns the library's view of the context, for one message.
 func (s *security) at(count uint32) *nas.SecCtx {
-	if s.kint == [16]byte{} {
-		s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia)
-	}
+	s.deriveNASKeys()
 	c := &nas.Count{Count: count}
 	return &nas.SecCtx{
 		Bearer: nas.Bearer3GPP, UplinkCount: c, DownlinkCount: c,

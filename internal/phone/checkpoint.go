@@ -118,6 +118,9 @@ func (p *phone) provenState(now mono.Time) []byte {
 	return p.appendWithout(rise.open, make([]byte, 0, usualStateBytes), func(buf []byte) []byte { return p.appendState(buf, now, false) })
 }
 
+// Secret returns that of a relayed phone's epoch.
+func (b *Beam) Secret(i Index) *session.RootKey { return &b.phone(i).relayed.secret }
+
 // AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.
 func AskVector(state []byte, edge session.NodeID, number uint64) *peer.AskVector {
 	p, err := readState(state, 0)

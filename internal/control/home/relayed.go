@@ -115,11 +115,16 @@ func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 
 // vetHolder returns the session of an edge's request, if the edge has shown the secret of the latest epoch in use.
 func (mb *mobility) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*liveSession, session.Cause) {
+	return mb.vetEdge(edge, held, func(secret session.RootKey) bool { return session.Same(tag, secret.SecretTag(edge, number)) })
+}
+
+// vetEdge is vetHolder for any proof that is made from the secret.
+func (mb *mobility) vetEdge(edge session.NodeID, held session.Ref, isProved func(secret session.RootKey) bool) (*liveSession, session.Cause) {
 	l := mb.sessions.Get(held.ID)
 	switch {
 	case l == nil || l.isOver():
 		return nil, session.CauseSessionGone
-	case l.secrets == nil || !session.Same(tag, new(mb.secret(l, held.Epoch)).SecretTag(edge, number)):
+	case l.secrets == nil || !isProved(mb.secret(l, held.Epoch)):
 		return nil, session.CauseAuthentication
 	case held.Epoch < l.proved, held.Epoch < l.secrets.rescued && edge != l.secrets.rescuer:
 		return nil, session.CauseMovedOn

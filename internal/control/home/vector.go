@@ -2,6 +2,7 @@ package home
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -23,7 +24,7 @@ func (g *GiveVector) Code(c *wire.Codec) {
 
 // AskVector takes an edge's request.
 func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
-	_, cause := l.state.Mobility.vetHolder(edge, m.Held, m.Number, m.Tag)
+	_, _, cause := l.state.Mobility.vetChallenger(edge, m)
 	if cause != session.CauseNone {
 		l.post.ToNode(edge, &peer.Vector{AskVector: *m, Cause: cause})
 		return
@@ -31,9 +32,18 @@ func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
 	l.post.Propose(&GiveVector{AskVector: *m, Edge: edge, RAND: l.random16()}, true)
 }
 
-// GiveVector applies the command, and returns the answer for the edge.
-func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) *peer.Vector {
-	l, cause := mb.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
+// vetChallenger is vetHolder, but also takes a keeper, which has only the secret's Claim.
+func (mb *mobility) vetChallenger(edge session.NodeID, m *peer.AskVector) (l *liveSession, isKeeper bool, cause session.Cause) {
+	l, cause = mb.vetEdge(edge, m.Held, func(secret session.RootKey) bool {
+		isKeeper = mb.AtLevel(level.V6) && session.Same(m.Tag, new(secret.Claim()).SecretTag(edge, m.Number))
+		return isKeeper || session.Same(m.Tag, secret.SecretTag(edge, m.Number))
+	})
+	return l, isKeeper, cause
+}
+
+// GiveVector applies the command, and returns the answer for the edge: a peer.Vector, or a peer.KeeperVector.
+func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) wire.Coder {
+	l, isKeeper, cause := mb.vetChallenger(g.Edge, &g.AskVector)
 	if cause != session.CauseNone {
 		return &peer.Vector{AskVector: g.AskVector, Cause: cause}
 	}
@@ -44,5 +54,9 @@ func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) *peer.Vecto
 	}
 	v := aka.NewVector(sub.keys(), sqn, g.RAND, servingNetwork)
 	kamf := aka.KAMF(aka.KSEAF(v.KAUSF, servingNetwork), sub.imsi)
-	return &peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar), LockedKAMF: aka.LockKAMF(kamf, v.XRESStar)}
+	answer := peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar), LockedKAMF: aka.LockKAMF(kamf, v.XRESStar)}
+	if isKeeper {
+		return &peer.KeeperVector{Vector: answer, LockedKey: new(mb.secret(l, g.Held.Epoch)).CopyKey().LockedBy(kamf)}
+	}
+	return &answer
 }

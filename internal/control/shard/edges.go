@@ -94,7 +94,7 @@ func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
 
 func (s *Shard) applyGiveVector(c *home.GiveVector) {
 	answer := s.machine.home.Mobility.GiveVector(c, s.cfg.Topology.ServingNetwork())
-	if s.lead != nil && answer != nil && s.machine.home.Directory.Elsewhere(c.Held.ID) == 0 {
+	if s.lead != nil && s.machine.home.Directory.Elsewhere(c.Held.ID) == 0 {
 		s.post.toEdge(c.Edge, answer)
 	}
 }

@@ -42,6 +42,7 @@ const (
 	// Attached or Ended follows, unless it is still incoming, from Edge. If it has only the Data, the session could not be restored.
 	Restored
 	// Dormant has no UE. It says that Rescue could take Edge's Session, and gives the IMSI and the latest Data of Remember.
+	// If it is Sealed, it gives only the Outline of that Data.
 	Dormant
 	// DormantDropped has no UE. It says that Session can no longer be rescued.
 	DormantDropped
@@ -88,12 +89,13 @@ type Event struct {
 	Address          session.Address
 	Service          session.Service
 	Barred, NoCredit bool
+	Sealed           bool // of a Dormant session
 
 	Cause   session.Cause
 	Edge    session.NodeID
 	Data    []byte // which the caller may keep
 	Plan    *peer.Coverage
-	Vector  *peer.Vector
+	Vector  *peer.KeeperVector // its key is zero unless the copy here is sealed
 	Roaming *peer.Roaming
 	Serials *peer.Serials
 	Voice   *peer.VoiceOrder

@@ -70,7 +70,17 @@ func (m *prepare) Code(c *wire.Codec) {
 }
 
 // standby has a checkpoint and the Data of Remember. With no State it withdraws them.
-type standby struct{ prepare }
+type standby struct {
+	prepare
+	Claim *session.RootKey // if it is sealed: see sealed.go
+}
+
+func (m *standby) Code(c *wire.Codec) {
+	m.prepare.Code(c)
+	if wire.Optional(c, &m.Claim) {
+		c.Fixed(m.Claim[:])
+	}
+}
 
 // passedCopy is a standby that its keeper passes on.
 type passedCopy struct {

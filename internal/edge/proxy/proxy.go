@@ -129,6 +129,7 @@ type Proxy struct {
 	owingVerdicts []*ue
 	delivering    udp.Label // see Delivery
 	dormants      dormants
+	outline       Outline
 	lastNumbered  uint64 // see channel.go
 	state, record []byte // room for a checkpoint, and for a record
 	message       []byte // and for a message, which is then allocated once
@@ -447,10 +448,9 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.authenticated(m)
 		}
 	case *peer.Vector:
-		if p.topology.MayHold(from.Shard(), m.Held.ID) {
-			p.leaders[from.Shard()] = from.Replica()
-			p.vectorGiven(m)
-		}
+		p.vectorGiven(from, &peer.KeeperVector{Vector: *m})
+	case *peer.KeeperVector:
+		p.vectorGiven(from, m)
 	case *peer.Roaming:
 		p.events.add(Event{Kind: Roaming, Edge: from, Roaming: m})
 	case *peer.Coverage:

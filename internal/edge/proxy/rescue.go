@@ -54,14 +54,16 @@ func (p *Proxy) SubscriberOf(id session.ID) (imsi session.IMSI) {
 // If the home refuses it because the session has moved on or ended, a UE that this edge has of it ends too.
 func (p *Proxy) AskVector(now mono.Time, id session.ID, number uint64) {
 	p.now = now
-	var state []byte
+	var m *peer.AskVector
 	switch d, u := p.latestCopy(id); {
+	case d != nil && d.isSealed():
+		m = &peer.AskVector{Held: phone.SessionOf(d.State), Number: number, Tag: d.Claim.SecretTag(p.self, number)}
 	case d != nil:
-		state = d.State
+		m = phone.AskVector(d.State, p.self, number)
 	case u != nil:
-		state = p.beam.Checkpoint(nil, u.id.index())
+		m = phone.AskVector(p.beam.Checkpoint(nil, u.id.index()), p.self, number)
 	}
-	if m := phone.AskVector(state, p.self, number); m != nil {
+	if m != nil {
 		home := p.topology.Issuer(id)
 		p.mesh.Send(now, p.mesh.Pick(now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
 	}
@@ -76,13 +78,19 @@ func (p *Proxy) checkWithHome(u *ue) {
 }
 
 // vectorGiven takes the home's answer to AskVector.
-func (p *Proxy) vectorGiven(m *peer.Vector) {
-	u := p.withSession(m.Held.ID)
-	if u == nil || u.phase != resident {
-		p.events.add(Event{Kind: Vector, Vector: m})
+func (p *Proxy) vectorGiven(from session.NodeID, given *peer.KeeperVector) {
+	m := &given.Vector
+	if !p.topology.MayHold(from.Shard(), m.Held.ID) {
 		return
 	}
-	p.emit(u, Event{Kind: Vector, Vector: m})
+	p.leaders[from.Shard()] = from.Replica()
+	event := Event{Kind: Vector, Vector: given}
+	u := p.withSession(m.Held.ID)
+	if u == nil || u.phase != resident {
+		p.events.add(event)
+		return
+	}
+	p.emit(u, event)
 	epoch := p.beam.Standing(u.id.index()).Epoch
 	movedOn := m.Cause == session.CauseMovedOn && m.Held.Epoch >= epoch || m.Cause == session.CauseNone && m.Held.Epoch > epoch
 	switch {
@@ -107,13 +115,15 @@ func (p *Proxy) dropCopy(u *ue, cause session.Cause) {
 }
 
 // Rescue makes a session this edge's, whether or not another that has it is alive. Its SIM must just have answered a challenge here.
-// It returns zero if the edge has no copy. It returns the UE that the edge has, if that is the latest and is lent to nobody.
+// It returns zero if the edge has no copy, or a sealed one. It returns the UE that the edge has, if that is the latest and is lent to nobody.
 // Otherwise it ends any such UE, and returns a new one, for which Attached or Ended follows.
 func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 	p.now = now
 	d, own := p.latestCopy(id)
 	var frozenAt mono.Time
 	switch {
+	case d != nil && d.isSealed():
+		return 0
 	case d != nil:
 		p.dropDormant(p.dormants.bySession[id])
 	case own == nil:
@@ -123,7 +133,7 @@ func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 	default:
 		last := own.lent[len(own.lent)-1]
 		frozenAt = p.beam.CallFrozenAt(own.id.index())
-		d = &dormant{&standby{prepare{last.move, own.imsi, p.beam.Checkpoint(nil, own.id.index()), nil}}, last.target, now}
+		d = &dormant{&standby{prepare: prepare{last.move, own.imsi, p.beam.Checkpoint(nil, own.id.index()), nil}}, last.target, now}
 	}
 	switch held := p.withSession(id); {
 	case held == nil:

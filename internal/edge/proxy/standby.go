@@ -38,7 +38,7 @@ type dormants struct {
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
 // It lasts for as long as the UE is here, if it is called every few minutes. Left follows if that edge rescues the UE.
-// If the UE is due there, it may be served through that edge's core if its own fails.
+// If the UE is due there, it may be served through that edge's core if its own fails. If not, the copy is sealed.
 func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID, isDue bool) {
 	u := p.at(now, id)
 	if u == nil || u.phase != resident || edge == p.self {
@@ -110,7 +110,11 @@ func (p *Proxy) sendStandby(u *ue, state []byte) {
 		p.keepOwn(u)
 	}
 	u.standsBy, u.owedTo, u.standbyAt, u.stoodByAt = true, 0, 0, p.now
-	p.sendOnce(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
+	m := &standby{prepare: prepare{u.standby.move, u.imsi, state, u.data}}
+	if !u.isDue {
+		m = p.seal(m, p.beam.Secret(u.id.index()))
+	}
+	p.sendOnce(u.standby.target, m)
 }
 
 func (p *Proxy) endStandby(u *ue) {
@@ -132,7 +136,7 @@ func (u *ue) copyAt() attempt {
 // withdraw has a standby edge drop a checkpoint, which has the UE's keys. One that is long away lets that expire.
 func (p *Proxy) withdraw(at attempt) {
 	if at.target != 0 && p.takesMessages(at.target) {
-		p.send(at.target, &standby{prepare{move: at.move}})
+		p.send(at.target, &standby{prepare: prepare{move: at.move}})
 	}
 }
 
@@ -163,7 +167,7 @@ func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
 
 func (p *Proxy) addDormant(d *dormant) {
 	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(d)
-	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data})
+	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data, Sealed: d.isSealed()})
 }
 
 func (p *Proxy) dropDormant(held *list.Element) *dormant {

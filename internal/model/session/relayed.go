@@ -3,6 +3,7 @@ package session
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"hash"
 )
@@ -46,3 +47,16 @@ const MaxBranches = 1024
 
 // Next returns a branch that follows b, and is greater.
 func (b Branch) Next(random uint32) Branch { return (b>>32+1)<<32 | Branch(random) }
+
+// CopyKey returns the key under which an edge seals the copy of a UE for its keeper, while the UE is in this secret's epoch.
+func (r *RootKey) CopyKey() Key { return derive(r[:], 'x', 0, 0) }
+
+// Claim returns what a keeper has in place of this secret. Its SecretTag gets a challenge for the SIM, and never an epoch.
+func (r *RootKey) Claim() RootKey { return r.deriveLong('z', 0) }
+
+// LockedBy hides a key from whoever lacks the K_AMF of a challenge, which only the SIM's answer unlocks. It is its own inverse.
+func (k Key) LockedBy(kamf [32]byte) Key {
+	pad := derive(kamf[:], 'u', 0, 0)
+	subtle.XORBytes(k[:], k[:], pad[:])
+	return k
+}

@@ -37,3 +37,15 @@ func (m *Vector) Code(c *wire.Codec) {
 	c.Fixed(m.HXRESStar[:])
 	c.Fixed(m.LockedKAMF[:])
 }
+
+// KeeperVector answers an AskVector whose tag was made with the epoch's Claim.
+type KeeperVector struct {
+	Vector
+	LockedKey session.Key // the epoch's CopyKey, LockedBy this vector's K_AMF
+}
+
+// Code implements wire.Coder.
+func (m *KeeperVector) Code(c *wire.Codec) {
+	m.Vector.Code(c)
+	c.Fixed(m.LockedKey[:])
+}
