@@ -207,3 +207,21 @@ func (s *Lanes) TakeSignals(now mono.Time) {
 	}
 	s.meet()
 }
+
+// KeyOfFirst returns the K_AMF and the session of the edge's one UE.
+func (s *Lanes) KeyOfFirst() (kamf [32]byte, id session.ID) {
+	u := s.first().residents[0]
+	return u.security.kamf, u.sessionID
+}
+
+// CopyOf returns the record that a keeper has of a session, and its lane's Proxy.
+func (s *Lanes) CopyOf(id session.ID) ([]byte, *proxy.Proxy) {
+	e := s.rouse(s.lanes[slices.IndexFunc(s.lanes[:], func(l *lane) bool { return l.proxy.Knows(id) })])
+	return e.records().Get(records.Dormant, uint64(id)), e.proxy
+}
+
+// DropCopyOfFirst leaves the edge's one UE with no standby.
+func (s *Lanes) DropCopyOfFirst(now mono.Time) {
+	e := s.first()
+	e.proxy.Standby(now, e.residents[0].phone, 0, false)
+}

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
 )
 
 // wideRig has more edges than a stranger is sought at. The others are in front of b's core, and each has one gNB.
@@ -19,11 +22,17 @@ type wideRig struct {
 	others []*cell // b's first
 }
 
-func newWideRig(t *testing.T) wideRig {
+func wideFile() federation.File {
 	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
 	for gnb := range uint32(6) {
 		federationtest.AddEdge(&file, federationtest.Other.Core(), 10+gnb)
 	}
+	return file
+}
+
+func newWideRig(t *testing.T) wideRig { return newWideRigOf(t, wideFile()) }
+
+func newWideRigOf(t *testing.T, file federation.File) wideRig {
 	r := wideRig{rig: newRigOf(t, file, nil)}
 	r.others = []*cell{r.b1}
 	for _, id := range r.Topology.Edges()[2:] {
@@ -104,6 +113,54 @@ func TestAKeeperPassesNoCopyToAnEdgeThatHasOnlyTheUEsKeys(t *testing.T) {
 	r.wait(10 * second)
 	r.require(r.under(true).site.count(edge.AuthenticationsFailed) == 1, "the keeper has not judged the thief's answer")
 	r.require(at.site.Copies()+int(at.site.count(edge.Rescues)) == 0, "the thief's edge has been given the copy")
+}
+
+// Bug 2720.
+func TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM(t *testing.T) {
+	r := newWideRig(t)
+	p := r.sleepers(1, 7)[0]
+	keeper := r.under(true).site
+	kamf, id := r.a.KeyOfFirst()
+	keeper.do(func() {
+		kept, proxy := keeper.CopyOf(id)
+		r.require(len(kept) > 0 && !bytes.Contains(kept, kamf[:]) && !bytes.Contains(kept, p.IMSI[:]), "the keeper can read K_AMF or the IMSI")
+		r.require(proxy.Unseal(id, session.Key{}) == nil && proxy.Rescue(r.Now(), id) == 0, "the keeper has gone on from its copy")
+	})
+	r.wait(3 * second)
+	r.require(r.a.Status().Registered == 1, "its own edge has lost it")
+	r.ping(p)
+}
+
+// Bug 2721.
+func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind(t *testing.T) {
+	for name, known := range map[string]func(wideRig, *site){
+		"its keeper names that edge": func(wideRig, *site) {},
+		"it has no copy, and that edge has spoken before": func(r wideRig, at *site) {
+			r.a.do(func() {
+				r.a.DropCopyOfFirst(r.Now())
+				r.a.FirstProxy().Say(r.Now(), at.id, nil)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := wideFile()
+			file.Level = level.V5
+			r := newWideRigOf(t, file)
+			p := r.sleepers(1, 7)[0]
+			at := r.under(false)
+			known(r, at.site)
+			r.wait(100 * ms)
+			feed := r.starve(r.a)
+			r.wait(100 * ms)
+			p.Camp(at.GNB)
+			r.sendUp(p, false)
+			r.wait(4 * second)
+			feed()
+			r.Await(5*second, "the UE is served", p.Serving)
+			r.requireUnbroken(p)
+			r.ping(p)
+		})
+	}
 }
 
 func TestAStrangerIsFoundWithNoWordToMostEdges(t *testing.T) {

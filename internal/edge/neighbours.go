@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -160,12 +159,13 @@ func (e *Edge) endRound(f *fetch) {
 	// An edge that is only behind may well have the UE. If that were rescued, its edge would go on to deliver its backlog under the old epoch.
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
-	allAnswer := e.topology.AtLevel(level.V6) // until then, an edge that has yet to be replaced reads no question
-	f.slow = f.slow || allAnswer && len(behind) > 0 || slices.Contains(behind, f.copyOf)
+	mayAnswer := func(edge session.NodeID) bool { return edge == f.copyOf || e.proxy.Mesh().ReadsQuestions(edge) }
+	mayBeStalled := func(edge session.NodeID) bool { return mayAnswer(edge) && e.mayBeStalled(edge) }
+	f.slow = f.slow || slices.ContainsFunc(behind, mayAnswer)
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
 	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
-		allAnswer && slices.ContainsFunc(f.silent, e.mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
+		slices.ContainsFunc(f.silent, mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)

@@ -219,3 +219,27 @@ func TestOnlyATargetsRequestForASecretIsRoutine(t *testing.T) {
 	f.require(isRoutine(first, targetEdge, false), "a preparation's repeat is not")
 	f.require(!isRoutine(next, targetEdge, false), "a flight just after the handover is")
 }
+
+// Bug 2720.
+func TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer(t *testing.T) {
+	f := newFixture(t)
+	_, held := f.register()
+	claim := heldSecret{held.Ref, held.secret.Claim()}
+	for _, rescue := range []bool{false, true} {
+		request := f.request(claim, targetEdge, target)
+		request.Rescue = rescue
+		f.require(f.Mobility.GiveSecret(request).Cause == session.CauseAuthentication, "a claim has fetched a secret")
+	}
+
+	network := f.founding.ServingNetwork()
+	ask := &GiveVector{AskVector: peer.AskVector{Held: held.Ref, Number: 1, Tag: claim.secret.SecretTag(targetEdge, 1)}, Edge: targetEdge}
+	v := f.Mobility.GiveVector(ask, network).(*peer.KeeperVector)
+	answer := f.answer(Challenge{RAND: v.RAND, AUTN: v.AUTN}, 0)
+	keyFor := func(resStar [16]byte) session.Key { return v.LockedKey.LockedBy(aka.LockKAMF(v.LockedKAMF, resStar)) }
+	key := held.secret.CopyKey()
+	f.require(keyFor(answer.RESStar) == key, "the SIM's answer does not unlock the key")
+	f.require(keyFor(v.HXRESStar) != key && v.LockedKey != key && claim.secret.CopyKey() != key, "the keeper needs no answer")
+
+	f.SetLevel(level.V5)
+	f.require(f.Mobility.GiveVector(ask, network).(*peer.Vector).Cause == session.CauseAuthentication, "a replica of the last release would refuse it")
+}

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/records"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )
@@ -17,6 +18,8 @@ type Link struct {
 	p     *Proxy
 	mesh  *mesh.Mesh
 	mutex *sync.Mutex
+	// laned has the edges from which a lane has been sent anything. Only the front changes it.
+	laned map[session.NodeID]bool
 }
 
 // head returns what precedes the bytes for a node.
@@ -33,6 +36,11 @@ func laneIn(b []byte) (records.Lane, []byte) {
 		return 0, b
 	}
 	return records.Lane(b[0] - formatLane), b[1:]
+}
+
+// ReadsQuestions reports whether another edge is known to read what this one says. One of release 0.7.0 has no lanes, and does not.
+func (l Link) ReadsQuestions(edge session.NodeID) bool {
+	return l.laned[edge] || l.p.topology.AtLevel(level.V6)
 }
 
 // Send is the mesh's.

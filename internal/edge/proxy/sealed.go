@@ -52,5 +52,7 @@ func (p *Proxy) Unseal(id session.ID, key session.Key) []byte {
 		return nil
 	}
 	d.standby = opened
+	p.keepDormant(d)
+	p.announceDormant(d)
 	return opened.Data
 }

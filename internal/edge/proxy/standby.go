@@ -167,6 +167,10 @@ func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
 
 func (p *Proxy) addDormant(d *dormant) {
 	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(d)
+	p.announceDormant(d)
+}
+
+func (p *Proxy) announceDormant(d *dormant) {
 	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data, Sealed: d.isSealed()})
 }
 
