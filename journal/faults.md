@@ -1033,7 +1033,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
 | 2575 | [A source's successor delivered under an epoch that its target had left behind](calls-at-a-full-edge.md#a-frame-under-the-old-epoch-2575) | Fixed | `TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft` |
 | 2576 | [`edge-deaths` fails at full size](calls-at-a-full-edge.md#what-is-not-shown) | **Open** | None |
-| 2577 | [Texts judged lost, and an overdraft, in starved audits](calls-at-a-full-edge.md#what-is-not-shown) | **Open**, not traced | None |
+| 2577 | [Texts judged lost, and an overdraft, in starved audits](starved-edges.md#the-judge-was-wrong-twice-2577) | Fixed: both were the judge's | `TestAStarvedRollCallExcusesATextThatWaitsButNotOneThatIsGone`, `TestATopUpThatFailedCountsOnlyIfTheBalanceHasItWhole` |
 | 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
 | 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
 | 2461 | [A call that a stalled edge had dropped was called paused](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestHistoriesHaveJustTheDropsOfStruckHandovers` |
@@ -1050,8 +1050,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
-| 2720 | Since the fix of 1831, a keeper has the epoch secret of UEs that were never near it. The home's `vetHolder` asks only for that, and never sees a rescue's RES*. The manual allowed this only to a UE's own, former and announced edges. | **Open**; found by reading. To have the home check RES* is not enough, since the same secret also fetches a handover's epoch. A keeper's copy would have to be sealed until the SIM has answered. | None |
-| 2721 | The fix of 2480 goes by the level, and not by the silent edge's release. So below level 6 a fetch gives up after three rounds on a replaced edge that is only behind. | **Open**, unless a keeper has named that edge; found by reading | None |
+| 2720 | [A keeper could take a session](bug-2720-a-keeper-could-take-a-session.md) | Fixed | `TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM`, `TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer` |
+| 2721 | [Below level 6 a fetch gave up on a replaced edge that was only behind](bug-2720-a-keeper-could-take-a-session.md#which-edges-are-waited-for-2721) | **Open**, but only for an edge that has never been heard or named | `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind` |
 | 2701 | [One dead node makes a third of a plane's silent UEs deaf to its other UEs](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2702 | [Calls that begin together pass a budget of transit calls](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |

@@ -56,3 +56,11 @@ In `edge-deaths` this was bug 2422: a starved turn had three to eight frames of 
 Reading the code found two more causes, which tests then showed. Neither was seen in a run. An Echo Response shares the edge's socket with the uplink. If that socket overflowed, the request counted as lost, and 20 ms or more of every UE's downlink came off the bill. If the answer only waited there for 600 ms, the gNB counted as down.
 
 A second socket for answers lost. An Error Indication must not be overtaken by the answer that proves its packet, and the kernel would steer one that ends a run of datagrams with that run. So the edge asks the kernel whether it has dropped anything, and allows for its own wait. **Cost:** a cut of under 600 ms that meets an overflow is billed.
+
+## The judge was wrong twice (2577)
+
+**Texts.** Each receiver's mailbox was counted against its unread texts. In both runs, every one that was called lost had its place there: 688 texts, and 17 reports. The judge allowed nothing in the mailbox of a phone that is always served, and had one verdict for "late" and "gone". An edge that is behind delivers 50 SMS a second, and these were behind to the end.
+"Late" is now the rule `texts/delivered`, which a roll call with no processor time leaves unjudged. The record has only each mailbox's count, so it does not show which texts those were.
+
+**The overdraft.** The balance was 380,000 + 6,891 − 386,873 = 18, to the byte, so the top-up had been made once. Its home's leader changed again and again, and the client gave up after two minutes with a 503. The API says that such a change may have been made, and the judge counted it as not made.
+The first reader was misled by the product's own words, "will not make the change now". They now say that it may have been made.
