@@ -53,7 +53,7 @@ func (s *source) mayCount(credit session.Version) bool {
 
 // answerClose raises the floor of another phone's flow, and tells it what has been taken.
 // A phone that may have left for another edge does not: that may yet take the packets which this one would call lost.
-func (p *phone) answerClose(origin *frame.Origin, note *frame.Packet, m *frame.Close) {
+func (p *phone) answerClose(via session.NodeID, origin *frame.Origin, note *frame.Packet, m *frame.Close) {
 	if p.state != served || !origin.Phone() || p.mayHaveLeft() {
 		return
 	}
@@ -70,7 +70,7 @@ func (p *phone) answerClose(origin *frame.Origin, note *frame.Packet, m *frame.C
 			answer.Closed -= min(answer.Closed, p.unprovenOf(receipt)) // those are neither taken nor lost yet
 		}
 	}
-	p.sendNote(note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), false, &answer)
+	p.answerNote(via, note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), &answer)
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
@@ -90,7 +90,7 @@ func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 		if hears && p.state == served {
 			p.heardFrom(from.Node)
 		}
-		p.takeNote(&origin, &packet)
+		p.takeNote(from.Node, &origin, &packet)
 		return
 	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
 		p.acknowledged(0, origin.Ack, 0)

@@ -10,7 +10,7 @@ import (
 
 // sendNote sends a note to the receiver at an address, by leg 0 or by both. It is lost if the phone is between cores.
 func (p *phone) sendNote(far session.Address, to frame.Incarnation, bothLegs bool, body wire.Coder) {
-	if p.state != served || p.now < p.deafUntil || p.away != 0 {
+	if !p.sendsNotes() {
 		return
 	}
 	note := frame.PackNote(p.note[:], p.address, far, to, body)
@@ -20,11 +20,24 @@ func (p *phone) sendNote(far session.Address, to frame.Incarnation, bothLegs boo
 	}
 }
 
+func (p *phone) sendsNotes() bool { return p.state == served && p.now >= p.deafUntil && p.away == 0 }
+
+// answerNote answers by the replica that has brought the question. A silent phone does not know whether that of its leg 0 lives.
+func (p *phone) answerNote(via session.NodeID, far session.Address, to frame.Incarnation, body wire.Coder) {
+	if via.Shard() != p.node.Shard() {
+		via = p.node
+	}
+	if p.sendsNotes() {
+		note := frame.PackNote(p.note[:], p.address, far, to, body)
+		p.transmitTo(via, radio.KindPacket, &note)
+	}
+}
+
 // takeNote takes a note from the other end of a flow, or in its name.
-func (p *phone) takeNote(origin *frame.Origin, note *frame.Packet) {
+func (p *phone) takeNote(via session.NodeID, origin *frame.Origin, note *frame.Packet) {
 	switch m := note.Body().(type) {
 	case *frame.Ask:
-		p.sendNote(note.Source, 0, false, &frame.Use{Ask: *m, To: p.incarnation()})
+		p.answerNote(via, note.Source, 0, &frame.Use{Ask: *m, To: p.incarnation()})
 	case *frame.Full:
 		p.takeFull(note.Source)
 	case *frame.Use:
@@ -35,7 +48,7 @@ func (p *phone) takeNote(origin *frame.Origin, note *frame.Packet) {
 	case *frame.Gone:
 		p.ended(note.Source, m.Receiver)
 	case *frame.Close:
-		p.answerClose(origin, note, m)
+		p.answerClose(via, origin, note, m)
 	case *frame.Answer:
 		if origin.Phone() == m.By.Phone() && note.Receiver.SameReceiver(p.incarnation()) {
 			p.acknowledged(note.Source, m.Ack, m.Closed)

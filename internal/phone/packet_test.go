@@ -37,7 +37,7 @@ func TestARefusedCallIsHeldBackUnlessItIsEstablished(t *testing.T) {
 			sends(0, true)
 		}
 		sends(2*time.Second, true)
-		p.takeNote(&frame.Origin{}, new(frame.PackNote(nil, pathtest.FarEnd, 1, 0, &frame.Full{})))
+		p.takeNote(p.node, &frame.Origin{}, new(frame.PackNote(nil, pathtest.FarEnd, 1, 0, &frame.Full{})))
 		if sends(2500*time.Millisecond, true) != begun || !sends(2500*time.Millisecond, false) || !sends(2*time.Second+2*triage.RedialAfter, true) {
 			t.Errorf("with the call begun: %v, the wrong packets are sent", begun)
 		}
