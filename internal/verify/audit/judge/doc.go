@@ -40,11 +40,13 @@
 //   - Restores, `once`: A second restore undoes no change.
 //   - Restores, `phones_return`: A phone that stayed on is served within 10 s of the restore.
 //   - Restores, `nothing_reissued`: Its session id and its epoch are new.
-//   - Prepaid credit, `balance_adds_up`: The balance is what was paid, each top-up once, less the bills.
+//   - Prepaid credit, `balance_adds_up`: The balance is what was paid, each top-up once, less the bills. A top-up that ended
+//     with 503 is in it whole, or not at all.
 //   - Prepaid credit, `overspend`: A phone's traffic is never ahead of its payments.
 //   - Prepaid credit, `whole_balance`: After the faults, a phone that was never switched off and has 2,600 bytes left trades 1,300-byte
 //     packets both ways.
-//   - Texts, `none_lost`: A saved text is read or reported, or waits in the mailbox of a phone that is not always served.
+//   - Texts, `none_lost`: A saved text is read or reported, or waits in a mailbox.
+//   - Texts, `delivered`: At the end, no text or report waits for a phone that was always served.
 //   - Texts, `once`, `in_order`, `intact`: It arrives once, unchanged, and after its sender's earlier ones to that number.
 //   - Texts, `billed_once`: Each payer's records, and the SMS in them, are no fewer than were saved and no more than were sent.
 //   - Texts, `reports`: A report is true, and one that was asked for comes. A text fails only if its receiver was deleted at some time
