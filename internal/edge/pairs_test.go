@@ -95,15 +95,7 @@ func TestProceduresThatCrossTheFaultsOfPairs(t *testing.T) {
 				}
 				r.wait(time.Duration(random.IntN(9000)) * time.Microsecond)
 			}
-			r.wait(16 * second) // the UEs and gNBs have lost each other at will, and only their timers mend that
-			for i, p := range crowd {
-				r.requireNothingTwice(p.phone)
-				r.require(p.Address == addresses[i] && p.MMCause == 0, "it has lost its session: %v", p)
-				r.sendUp(p.phone, false)
-				r.Await(12*second, "it is served", p.Serving)
-				r.wait(100 * ms)
-				r.reach(p.phone, second)
-			}
+			r.requireRecovery(crowd, addresses)
 			r.requireFairBills()
 		})
 	}

@@ -39,6 +39,12 @@ func crossingTakeovers(r *rig, random *rand.Rand) {
 		}
 		r.wait(time.Duration(random.IntN(8000)) * time.Microsecond)
 	}
+	r.requireRecovery(crowd, addresses)
+	r.requireExactBills()
+}
+
+// requireRecovery follows chaos. Each UE must be reached at the address that it had, and have had no packet twice.
+func (r *rig) requireRecovery(crowd []*texter, addresses []netip.Addr) {
 	r.wait(16 * second) // the UEs and gNBs have lost each other at will, and only their timers mend that
 	for i, p := range crowd {
 		r.requireNothingTwice(p.phone)
@@ -48,7 +54,6 @@ func crossingTakeovers(r *rig, random *rand.Rand) {
 		r.wait(100 * ms)
 		r.reach(p.phone, second)
 	}
-	r.requireExactBills()
 }
 
 // dieSoon has the edge taken over after its next turn, which may have left the process only on N2.

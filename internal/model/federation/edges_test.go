@@ -23,8 +23,10 @@ const withEdge = "level: 4\n" + written + `  - id: 4
 access: {sd: 00000a, dns: [10.0.0.53]}
 `
 
-func TestAnEdgeIsFoundByItsCoreAndItsGNBs(t *testing.T) {
-	read, err := federation.Parse("f.yaml", []byte(withEdge))
+// savedAndLoaded parses a file, and returns what is left of it after a trip to the disk.
+func savedAndLoaded(t *testing.T, text string) *federation.Topology {
+	t.Helper()
+	read, err := federation.Parse("f.yaml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,6 +38,11 @@ func TestAnEdgeIsFoundByItsCoreAndItsGNBs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return f
+}
+
+func TestAnEdgeIsFoundByItsCoreAndItsGNBs(t *testing.T) {
+	f := savedAndLoaded(t, withEdge)
 	edge := f.EdgeOfGNB(8)
 	gnbs := f.EdgeOf(edge).GNBs
 	got := fmt.Sprintln(f.NodeName(edge), f.CoreOfEdge(edge), len(f.EdgesOf(2)), len(f.EdgesOf(3)), f.EdgeOfGNB(9) == 0,

@@ -3,7 +3,6 @@ package federation_test
 import (
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -22,18 +21,7 @@ func TestAddressesAreDerivedAtTheSameOffset(t *testing.T) {
 		"": "[100.64.1.2 10.64.1.2 10.128.1.2]",
 		", addresses: 172.16.0.0/12, emergency_addresses: 192.168.4.0/22": "[100.64.1.2 172.16.1.2 192.168.5.2]",
 	} {
-		read, err := federation.Parse("f.yaml", []byte(strings.Replace(withIMS, "[192.0.2.60]", "[192.0.2.60]"+setting, 1)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		path := filepath.Join(t.TempDir(), federation.FileName)
-		if err := read.Save(path); err != nil {
-			t.Fatal(err)
-		}
-		f, err := federation.Load(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		f := savedAndLoaded(t, strings.Replace(withIMS, "[192.0.2.60]", "[192.0.2.60]"+setting, 1))
 		allocated := session.AddressOf(netip.MustParseAddr("100.64.1.2"))
 		var got []session.Address
 		for n := range session.NetworkCount {

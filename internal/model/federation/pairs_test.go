@@ -2,7 +2,6 @@ package federation_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,18 +15,7 @@ func TestAPairIsOneEdgeAtAnAddressOfItsOwn(t *testing.T) {
 		withPair: "10.0.0.4:17000",
 		strings.Replace(withPair, "      n2:", "      address: 10.0.0.9:5\n      n2:", 1): "10.0.0.9:5",
 	} {
-		read, err := federation.Parse("f.yaml", []byte(text))
-		if err != nil {
-			t.Fatal(err)
-		}
-		path := filepath.Join(t.TempDir(), federation.FileName)
-		if err := read.Save(path); err != nil {
-			t.Fatal(err)
-		}
-		f, err := federation.Load(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		f := savedAndLoaded(t, text)
 		edge := f.EdgeOfGNB(7)
 		second := f.Partner(edge)
 		if got := fmt.Sprint(f.MeshAddress(edge)); got != want || len(f.Edges()) != 1 || f.NodeName(second) != "edge-1.0.1" || f.Identity(second) != edge || f.Partner(second) != edge {

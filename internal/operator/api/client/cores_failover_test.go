@@ -23,12 +23,7 @@ func TestACoreThatIsCutOffIsAskedOnce(t *testing.T) {
 		f.Cores[0].Shards[0].Nodes[i].API = answering(t, http.StatusServiceUnavailable, &cutOff)
 		f.Cores[1].Shards[0].Nodes[i].API = answering(t, http.StatusOK, &well)
 	}
-	dir := t.TempDir()
-	_, err = deploy.Create(dir, f)
-	must(t, err)
-	c, err := Open(dir)
-	must(t, err)
-	defer c.Close()
+	c := clientOfFile(t, f)
 	c.Patience = 0 // the first 503 uses it up
 	must(t, c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
 	if len(c.failed) != 1 {
@@ -52,12 +47,7 @@ func TestACoreThatIsSilentIsLeftAfterTwoNodes(t *testing.T) {
 		f.Cores[0].Shards[i/3].Nodes[i%3].API = paused.Addr().String()
 		f.Cores[1].Shards[i/3].Nodes[i%3].API = answering(t, http.StatusOK, &well)
 	}
-	dir := t.TempDir()
-	_, err = deploy.Create(dir, f)
-	must(t, err)
-	c, err := Open(dir)
-	must(t, err)
-	defer c.Close()
+	c := clientOfFile(t, f)
 	must(t, c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
 	asked := slices.DeleteFunc(slices.Collect(maps.Keys(c.failed)), func(n session.NodeID) bool { return n.Core() != 1 })
 	if len(asked) != silentNodes {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
@@ -26,13 +27,7 @@ func clientOf(t *testing.T, addresses ...string) *Client {
 	for i, address := range addresses {
 		f.Cores[0].Shards[0].Nodes[i].API = address
 	}
-	dir := t.TempDir()
-	_, err = deploy.Create(dir, f)
-	must(t, err)
-	c, err := Open(dir)
-	must(t, err)
-	t.Cleanup(c.Close)
-	return c
+	return clientOfFile(t, f)
 }
 
 func answering(t *testing.T, status int, calls *atomic.Int32) string {
@@ -172,4 +167,16 @@ func TestAnEarlierAttemptIsInDoubtOnlyUntilItCanNoLongerBegin(t *testing.T) {
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.UncheckedSenders() == nil || attempts.Load() < 3 {
 		t.Errorf("after %d attempts it gets %v", attempts.Load(), err)
 	}
+}
+
+// clientOfFile creates a federation's directory, and opens a client there until the test ends.
+func clientOfFile(t *testing.T, f federation.File) *Client {
+	t.Helper()
+	dir := t.TempDir()
+	_, err := deploy.Create(dir, f)
+	must(t, err)
+	c, err := Open(dir)
+	must(t, err)
+	t.Cleanup(c.Close)
+	return c
 }

@@ -36,12 +36,7 @@ func TestStatusIsNotTheViewOfACoreThatIsCutOff(t *testing.T) {
 			t.Cleanup(server.Close)
 			ground.Shards[0].Nodes[0].API = server.Listener.Addr().String()
 		}
-		dir := t.TempDir()
-		_, err = deploy.Create(dir, f)
-		must(t, err)
-		c, err := Open(dir)
-		must(t, err)
-		t.Cleanup(c.Close)
+		c := clientOfFile(t, f)
 		status, err := c.Status(t.Context())
 		must(t, err)
 		silent := slices.DeleteFunc(status.Shards, func(s model.ShardStatus) bool { return s.Leader != nil })
