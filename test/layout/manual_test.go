@@ -13,6 +13,9 @@ import (
 // operatorsWords bounds what an operator must read: the tutorial and all the guides.
 const operatorsWords = 15_000
 
+// manualsWords bounds all of docs/.
+const manualsWords = 50_000
+
 var (
 	repository = os.DirFS("../..")
 	link       = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`) // within the repository, since it has no colon
@@ -41,13 +44,23 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
-func TestTheTutorialAndTheGuidesAreShort(t *testing.T) {
-	words := 0
-	for _, page := range pages(t, "docs/tutorial.md", "docs/guides/*.md") {
+func wordsIn(t *testing.T, patterns ...string) (words int) {
+	t.Helper()
+	for _, page := range pages(t, patterns...) {
 		words += len(strings.Fields(read(t, page)))
 	}
-	if words > operatorsWords {
+	return words
+}
+
+func TestTheTutorialAndTheGuidesAreShort(t *testing.T) {
+	if words := wordsIn(t, "docs/tutorial.md", "docs/guides/*.md"); words > operatorsWords {
 		t.Errorf("they have %d words, and may have %d; move details to docs/reference, or simplify a procedure", words, operatorsWords)
+	}
+}
+
+func TestTheManualIsShort(t *testing.T) {
+	if words := wordsIn(t, "docs/*.md", "docs/*/*.md"); words > manualsWords {
+		t.Errorf("it has %d words, and may have %d; drop a topic, and not the words that make a sentence clear", words, manualsWords)
 	}
 }
 
