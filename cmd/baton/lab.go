@@ -67,6 +67,7 @@ func labRunCommand() *cobra.Command {
 	flags.StringArrayVar(&settings, "set", nil, "override a key of the scenario, as in links.retune=30ms or phones.gulf.count=500")
 	flags.StringVar(&variant, "variant", "", "play this one of the scenario's variants")
 	flags.BoolVar(&options.Profile, "profile", false, "have every process write CPU and heap profiles of the timed part")
+	flags.BoolVar(&options.Timesheet, "timesheet", false, "sample where each process's time goes, for the table of roofline -where")
 	flags.StringSliceVar(&hosts, "hosts", nil, "the machines that share the run: NAME, NAME=nodes, NAME=phones, NAME=gateways or NAME=site-N")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this machine's place in --hosts, from 0")
 	flags.IntVar(&options.Port, "port", 7400, "with --hosts: the first host's port; each process takes one of those after it")

@@ -17,18 +17,19 @@ import (
 
 func main() {
 	turn := flag.Duration("turn", 3*time.Millisecond, "the time from one turn of a node to the next")
+	where := flag.Bool("where", false, "print where each run's time went; it must have been played with --timesheet")
 	flag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage: roofline [-turn 3ms] [DIR...]\nEach DIR is the --out of a `baton lab run` on this machine. Run it while the machine is idle.")
+		fmt.Fprintln(os.Stderr, "Usage: roofline [-turn 3ms] [-where] [DIR...]\nEach DIR is the --out of a `baton lab run` on this machine. Run it while the machine is idle.")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
-	if err := run(os.Stdout, *turn, flag.Args()); err != nil {
+	if err := run(os.Stdout, *turn, *where, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "roofline:", err)
 		os.Exit(2)
 	}
 }
 
-func run(out io.Writer, turn time.Duration, dirs []string) error {
+func run(out io.Writer, turn time.Duration, where bool, dirs []string) error {
 	if turn <= 0 || turn > time.Second {
 		return fmt.Errorf("-turn %v must be above 0, and at most 1s", turn)
 	}
@@ -41,6 +42,9 @@ func run(out io.Writer, turn time.Duration, dirs []string) error {
 	c, err := roofline.Measure(time.Second/2, turn)
 	if err != nil {
 		return err
+	}
+	if where {
+		return printWhere(out, c, turn, dirs, reports)
 	}
 	lines := fmt.Sprintf(`What this machine takes	ns
 An empty turn	%.0f
@@ -58,9 +62,7 @@ Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
 	}
 	lines += row("5,000 calls on 6 nodes", c.Floor(roofline.Load{Calls: 5000, Nodes: 6, Turn: turn})) + "\t\t\n"
 	for i, r := range reports {
-		const framesPerS = 100 // of a call, both ways
-		floor := c.Floor(roofline.Load{Calls: int(r.Calls.Count), Nodes: r.Cost.NodeProcesses, Turn: turn, Relayed: r.Cost.LinkBytes.Crosslink > 0})
-		took := r.Cost.NodeCPUSeconds * 1e6 / (float64(r.Frames.Sent) / framesPerS)
+		floor, took := c.Floor(nodeLoad(&r, turn)), r.Cost.NodeCPUSeconds*1e6/callSeconds(&r)
 		lines += row(dirs[i], floor) + fmt.Sprintf("\t%.0f\t%.1f\n", took, took/floor.Total())
 	}
 	lines += edgeLines(c, dirs, reports)
@@ -73,7 +75,7 @@ Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
 
 // edgeLines gives the floors of edges, and holds the runs that had any against those.
 func edgeLines(c roofline.Costs, dirs []string, reports []check.Report) string {
-	const turn = time.Millisecond
+	const turn = edgeTurn
 	lines := "\nEdge µs for a call-second\tgNBs batch\tthey do not\ta mirror adds\n"
 	for _, calls := range []int{2500, 25_000} {
 		lines += fmt.Sprintf("%d calls\t%.0f\t%.0f\t%.0f\n", calls, c.EdgeFloor(calls, turn, true), c.EdgeFloor(calls, turn, false), c.MirrorFloor(calls, turn))
@@ -85,10 +87,7 @@ func edgeLines(c roofline.Costs, dirs []string, reports []check.Report) string {
 		if r.Cost.EdgeProcesses == 0 {
 			continue
 		}
-		load := roofline.EdgeLoad{
-			Calls: int(r.Calls.Count), Packets: r.Frames.Sent + r.Data.Sent, Turn: turn,
-			Handovers: r.NR.Handovers, IdleMoves: r.Handovers.Completed - min(r.NR.Handovers, r.Handovers.Completed), Pages: r.NR.Pages,
-		}
+		load := edgeLoad(&r)
 		unbatched, _ := c.EdgesFloor(load)
 		load.Batched = true
 		packets, procedures := c.EdgesFloor(load)
@@ -97,6 +96,24 @@ func edgeLines(c roofline.Costs, dirs []string, reports []check.Report) string {
 		heading = ""
 	}
 	return lines
+}
+
+const edgeTurn = time.Millisecond
+
+func callSeconds(r *check.Report) float64 {
+	const framesPerS = 100 // of a call, both ways
+	return float64(r.Frames.Sent) / framesPerS
+}
+
+func nodeLoad(r *check.Report, turn time.Duration) roofline.Load {
+	return roofline.Load{Calls: int(r.Calls.Count), Nodes: r.Cost.NodeProcesses, Turn: turn, Relayed: r.Cost.LinkBytes.Crosslink > 0}
+}
+
+func edgeLoad(r *check.Report) roofline.EdgeLoad {
+	return roofline.EdgeLoad{
+		Calls: int(r.Calls.Count), Packets: r.Frames.Sent + r.Data.Sent, Turn: edgeTurn,
+		Handovers: r.NR.Handovers, IdleMoves: r.Handovers.Completed - min(r.NR.Handovers, r.Handovers.Completed), Pages: r.NR.Pages,
+	}
 }
 
 func readReport(path string, r *check.Report) error {

@@ -60,6 +60,8 @@ type Options struct {
 	// Complaints has the run fail unless the subscribers' histories have just the drops that the lab heard. It needs all crowds on one host.
 	Complaints bool
 	Stay       time.Duration // for which the federation runs on before it is judged
+	// Timesheet has each host sample its processes, for `roofline -where`.
+	Timesheet bool
 	// Trial is how long each machine is loaded first. Unless it is zero, each is then monitored for stalls while the clock runs.
 	Trial time.Duration
 	// KeepSick has the run go on with machines that have failed their trial.
@@ -113,6 +115,7 @@ type run struct {
 	ledgers     []*ledger      // this host's share
 	inbox       inbox
 	flights     flights
+	timekeeper  timekeeper
 	start       atomic.Int64 // the mono.Time at which the scenario's clock reads zero
 
 	coresInForce atomic.Int64 // as of the last reshape that has finished
@@ -172,6 +175,7 @@ func (r *run) phases(ctx context.Context) (*check.Report, error) {
 	if err := r.setUp(ctx); err != nil {
 		return nil, err
 	}
+	r.keepTime(ctx)
 	if !r.rejoined {
 		if err := r.warmUp(ctx); err != nil {
 			return nil, err
@@ -323,6 +327,7 @@ func (r *run) warmUp(ctx context.Context) error {
 		func() error { return r.barrier(ctx, "provisioned") },
 		func() error {
 			r.say("attaching the phones")
+			r.timekeeper.Attaching = mono.Now()
 			return r.tell(ctx, crowd.Command{Do: crowd.Attach})
 		},
 		func() error {
@@ -373,7 +378,7 @@ func (r *run) settle(ctx context.Context, what string, patience time.Duration, l
 
 // startClock announces what the cores know from the start, and agrees on when that is.
 func (r *run) startClock(ctx context.Context) (wallStart time.Time, err error) {
-	wallStart = time.Now().Add(2 * startLead)
+	wallStart, r.timekeeper.Announcing = time.Now().Add(2*startLead), mono.Now()
 	start, err := decide(ctx, r, "start", func() (mono.Time, error) {
 		limited, cancel := context.WithTimeout(ctx, readyPatience)
 		defer cancel()

@@ -123,10 +123,12 @@ func (r *run) judge(ctx context.Context, run history.Run) (*check.Report, error)
 	if err := r.awaitBilled(ctx); err != nil {
 		return nil, err
 	}
+	r.timekeeper.stop()
 	if err := errors.Join(r.saveFlights(), r.stopAll(), r.recorder.Close(run)); err != nil {
 		return nil, err
 	}
 	r.say("checking the history")
+	r.handInTimesheet(ctx, &run)
 	own, err := check.Summarize(history.Dir(r.Out))
 	if err == nil && !r.first() {
 		err = meet.Post(ctx, r.board, noteOf("summary", r.HostIndex), own)
@@ -185,7 +187,7 @@ func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, err
 		}
 		summaries = append(summaries, summary)
 	}
-	if err := r.keepSummaries(summaries); err != nil {
+	if err := errors.Join(r.keepSummaries(summaries), r.keepTimesheets(ctx)); err != nil {
 		return nil, err
 	}
 	summaries = slices.Insert(summaries, 0, own)

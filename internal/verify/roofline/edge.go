@@ -38,6 +38,10 @@ const sealedInAMove = 2*4 + 5
 
 // The procedures of a storm.
 var (
+	// Registration has the authentication, the security mode, the context's setup and one PDU session.
+	Registration = Procedure{NGAP: 11, Sealed: 10, Keys: 5, Steps: 6}
+	// Grant is no edge's work, but is counted alike: a replica of the target takes a session from its home, and logs it.
+	Grant = Procedure{Sealed: 1, Steps: 1}
 	// Handover has Required, Request and its answer, Command, two status transfers, Notify, and the release and its answer.
 	Handover = Procedure{NGAP: 9, Sealed: sealedInAMove, Keys: 2, Steps: 6}
 	IdleMove = Procedure{Sealed: sealedInAMove, Keys: 1, Steps: 4}
