@@ -5,7 +5,7 @@
 
 The first --pods hosts play the phones, and the others run nodes. If some fail their trial, the run begins again: the best of the
 --large hosts at the head of the list take the pods, and the worst of the others are left out, as long as --least remain.
-One limit ends every process. The first host prints a digest last, and keeps it.
+One limit ends every process. The first host prints a digest last, with the table of where the time went, and keeps it.
 It exits as the lab does, or with 3 if a limit ended the run.
 """
 
@@ -33,7 +33,7 @@ MS = 1_000_000
 def play(a: argparse.Namespace, flags: list[str], names: list[str], attempt: int, deadline: float, log: Path) -> int:
     """Runs the lab once among those hosts. Its processes end with it, even if it is killed."""
     hosts = ",".join(f"{name}={'phones' if i < a.pods else 'nodes'}" for i, name in enumerate(names))
-    command = [a.bin, "lab", "run", *flags, "--out", a.work, "--hosts", hosts, "--host-index", str(names.index(a.own))]
+    command = [a.bin, "lab", "run", *flags, "--timesheet", "--out", a.work, "--hosts", hosts, "--host-index", str(names.index(a.own))]
     # The first attempt's first host may still hold its port.
     command += ["--port", str(FIRST_PORT + attempt), *(["--trial", a.trial] if attempt == 1 else SECOND_TRIAL)]
     with log.open("w") as out:
@@ -86,7 +86,8 @@ def findings(work: Path, first: bool) -> Iterator[tuple[str, bytes]]:
     def files(*patterns: str) -> Iterator[tuple[str, bytes]]:
         return ((str(p.relative_to(work)), p.read_bytes()) for pattern in patterns for p in sorted(work.glob(pattern)))
 
-    yield from files("history/run.json", *["report.json", "flight.tsv"] * first)
+    own_timesheet = "history/timesheets/" + ("000.json" if first else "*.json")  # the first has the others' too
+    yield from files("history/run.json", own_timesheet, *["report.json", "flight.tsv"] * first)
     yield from ((name, text[-20_000:]) for name, text in files("logs/*.log"))
     for totals in work.glob("history/crowd-*/totals.json"):  # only a record that is whole has one
         yield f"history/{totals.parent.name}/troubled.tsv", troubled_events(totals.with_name("events.tsv.gz"))
@@ -119,7 +120,9 @@ def main() -> int:
     p.add_argument("--trial", default="20s")
     p.add_argument("--bin", default="bin/baton")
     a, flags = p.parse_known_args()
-    names = a.names.split(",")
+    names, roofline = a.names.split(","), Path(a.bin).with_name("roofline")
+    if not roofline.exists():
+        p.error(f"{roofline} is missing: go build -o bin/ ./cmd/baton ./cmd/roofline")
     a.own, deadline = names[a.index], time.monotonic() + a.limit
     a.results.mkdir(parents=True, exist_ok=True)
 
@@ -137,7 +140,8 @@ def main() -> int:
     if first:
         digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} hosts\n"
         if (work / "report.json").exists():
-            digest += subprocess.run([sys.executable, Path(__file__).with_name("digest.py"), "--read", work], capture_output=True, text=True, check=False).stdout
+            for command in ([sys.executable, Path(__file__).with_name("digest.py"), "--read", work], [roofline, "-where", work]):
+                digest += subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
         (a.results / "digest.txt").write_text(digest)
         print(digest, end="")
     shutil.rmtree(work, ignore_errors=True)

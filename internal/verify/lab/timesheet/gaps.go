@@ -11,11 +11,14 @@ import (
 
 // Gap is the longest silence of a call round one handover, in steps. Its voice gap is their sum, less the spacing of frames.
 type Gap struct {
+	FromMs int64           `json:"from_ms"` // on the scenario's clock
 	Steps  [gapSteps]int32 `json:"us"`
 	Uplink bool            `json:"up,omitempty"`
 	Local  bool            `json:"local,omitempty"`  // between two UEs
 	Ground bool            `json:"ground,omitempty"` // its target is
 	Struck bool            `json:"struck,omitempty"` // it began within 300 ms of a fault
+
+	stolen float64 // from its host, in the second round its beginning
 }
 
 const (
@@ -70,6 +73,7 @@ func (c *crowd) gapOf(l, partner life, move, left, retuned, arrived *history.Eve
 			e.At = e.At.Add(gap)
 		}
 	}
+	g.FromMs = from.Sub(c.Start).Milliseconds()
 	g.Struck = slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.From <= to && from < f.From.Add(history.DropSilence) })
 	var committed *history.Event
 	if left != nil && retuned != nil {
@@ -109,7 +113,11 @@ func (g *Gap) split(from, to mono.Time, marks []mono.Time) {
 func gapRows(sheets []*Sheet) (rows [][]string) {
 	var all []Gap
 	for _, s := range sheets {
-		all = append(all, s.Gaps...)
+		for _, g := range s.Gaps {
+			from := time.Duration(g.FromMs) * time.Millisecond
+			g.stolen = stolenShare(s.load(window{from - time.Second/2, from + time.Second/2}))
+			all = append(all, g)
+		}
 	}
 	n := len(all)
 	if n == 0 {
@@ -128,7 +136,7 @@ func gapRows(sheets []*Sheet) (rows [][]string) {
 		}
 		rows = append(rows, row)
 	}
-	share := func(name string, is func(Gap) bool) {
+	count := func(name string, is func(Gap) bool) {
 		mean(name, "%.0f%%", func(g Gap) float64 {
 			if is(g) {
 				return 100
@@ -142,10 +150,11 @@ func gapRows(sheets []*Sheet) (rows [][]string) {
 		mean(name, "%.1f", func(g Gap) float64 { return float64(g.Steps[step]) / 1e3 })
 	}
 	mean("Limit: a radio round trip", "%.1f", func(Gap) float64 { return milliseconds(2 * sheets[0].Radio) })
-	share("Of the uplink", func(g Gap) bool { return g.Uplink })
-	share("Between two UEs", func(g Gap) bool { return g.Local })
-	share("To a ground core", func(g Gap) bool { return g.Ground })
-	share("As a fault struck", func(g Gap) bool { return g.Struck })
+	count("Of the uplink", func(g Gap) bool { return g.Uplink })
+	count("Between two UEs", func(g Gap) bool { return g.Local })
+	count("To a ground core", func(g Gap) bool { return g.Ground })
+	count("As a fault struck", func(g Gap) bool { return g.Struck })
+	mean("Stolen from its host just then", "%.0f%%", func(g Gap) float64 { return 100 * g.stolen })
 	return rows
 }
 

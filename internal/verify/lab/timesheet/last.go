@@ -2,6 +2,7 @@ package timesheet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -20,42 +21,84 @@ const (
 	busyOver = 0.8
 )
 
-// whyLast names the machine that finished last, with every reason that applies to it over the whole phase.
-func (c *column) whyLast(sheets []*Sheet) string {
-	last := c.runners[len(c.runners)-1]
-	w := window{c.from, c.from + last.Last}
-	var reasons []string
+// reason is a word, and perhaps a figure that goes before it.
+type reason struct{ figure, word string }
+
+// effort is how a machine fared from a phase's beginning until it had finished.
+type effort struct{ stolen, queued, busy float64 }
+
+func (c *column) effortOf(r runner) (e effort) {
+	w, ran, waited := window{c.from, c.from + r.Last}, 0.0, 0.0
+	for _, p := range r.processes {
+		use := r.sheet.use(p, w)
+		ran, waited, e.busy = ran+use[computing]+use[calling], waited+use[queued], max(e.busy, use[busiest])
+	}
+	load := r.sheet.load(w)
+	e.stolen, e.queued = stolenShare(load), share(waited, ran)
+	e.busy = max(e.busy, share(load[inUser]+load[inKernel]+load[stolen], load[idle]+load[inIOWait]))
+	return e
+}
+
+func share(part, rest float64) float64 { return part / max(part+rest, 1e-9) }
+
+// stolenShare is of the time for which a host had work.
+func stolenShare(load [loadStates]float64) float64 {
+	return share(load[stolen], load[inUser]+load[inKernel])
+}
+
+// reasons returns all that apply to a machine. One that has none was waiting for others, or for a schedule.
+func (c *column) reasons(r runner, sheets []*Sheet) (reasons []reason) {
 	for _, s := range sheets { // a host records only the faults of its own nodes
 		for _, f := range s.Faults {
-			if f.From.Sub(s.Start) < w.until && f.Until.Sub(s.Start) > w.from && last.struckBy(&f) && !slices.Contains(reasons, string(f.Kind)) {
-				reasons = append(reasons, string(f.Kind))
+			during := f.From.Sub(s.Start) < c.from+r.Last && f.Until.Sub(s.Start) > c.from
+			if fault := (reason{word: string(f.Kind)}); during && r.struckBy(&f) && !slices.Contains(reasons, fault) {
+				reasons = append(reasons, fault)
 			}
 		}
 	}
-	load, ran, waited, thread := last.sheet.load(w), 0.0, 0.0, 0.0
-	for _, p := range last.processes {
-		use := last.sheet.use(p, w)
-		ran, waited, thread = ran+use[computing]+use[calling], waited+use[queued], max(thread, use[busiest])
+	add := func(applies bool, format string, figure float64, word string) {
+		if applies {
+			reasons = append(reasons, reason{fmt.Sprintf(format, figure), word})
+		}
 	}
-	if lost := load[stolen] / (load[stolen] + load[inUser] + load[inKernel]); lost > slowOver {
-		reasons = append(reasons, fmt.Sprintf("%.0f%% stolen", 100*lost))
+	// Even on an idle host a thread that wakes is queued for a moment, so that counts only beside its peers.
+	e, usualQueue := c.effortOf(r), c.usual(r, func(peer runner) float64 { return c.effortOf(peer).queued })
+	usualUnits := c.usual(r, func(peer runner) float64 { return float64(peer.Units) })
+	add(e.stolen > slowOver, "%.0f%% ", 100*e.stolen, "stolen")
+	add(e.queued > max(slowOver, moreOver*usualQueue), "%.0f%% ", 100*e.queued, "queued")
+	add(e.busy > busyOver, "%.0f%% ", 100*e.busy, "busy")
+	add(float64(r.Units) > moreOver*usualUnits, "%.1f times ", float64(r.Units)/usualUnits, "the work")
+	if reasons == nil {
+		return []reason{{word: "waiting"}}
 	}
-	if lost := waited / (waited + ran); lost > slowOver {
-		reasons = append(reasons, fmt.Sprintf("%.0f%% queued", 100*lost))
-	}
-	if busy := max(thread, 1-(load[idle]+load[inIOWait])/float64(last.sheet.Processors)); busy > busyOver {
-		reasons = append(reasons, fmt.Sprintf("%.0f%% busy", 100*busy))
-	}
-	if usual := c.usualUnits(last); float64(last.Units) > moreOver*float64(usual) {
-		reasons = append(reasons, fmt.Sprintf("%.1fx the work", float64(last.Units)/float64(usual)))
-	}
-	if len(reasons) == 0 {
-		reasons = []string{"waiting"}
-	}
+	return reasons
+}
+
+// whyLast names the machine that finished last, if there is a tail, and gives its reasons.
+func (c *column) whyLast(sheets []*Sheet) string {
+	last := c.runners[len(c.runners)-1]
+	name, texts := last.name, []string{}
 	if last.Last < time.Duration(tailOver*float64(c.finishedBy(0.5))) {
-		return "no tail: " + strings.Join(reasons, ", ")
+		name = "no tail"
 	}
-	return last.name + ": " + strings.Join(reasons, ", ")
+	for _, r := range c.reasons(last, sheets) {
+		texts = append(texts, r.figure+r.word)
+	}
+	return name + ": " + strings.Join(texts, ", ")
+}
+
+// whyTail counts the reasons of the last tenth.
+func (c *column) whyTail(sheets []*Sheet) string {
+	tail, counts, texts := c.runners[len(c.runners)*9/10:], map[string]int{}, []string{}
+	for _, last := range tail {
+		for _, r := range c.reasons(last, sheets) {
+			counts[r.word]++
+		}
+	}
+	for _, word := range slices.Sorted(maps.Keys(counts)) {
+		texts = append(texts, fmt.Sprint(counts[word], " ", word))
+	}
+	return fmt.Sprintf("of %d: %s", len(tail), strings.Join(texts, ", "))
 }
 
 // struckBy reports whether a fault struck one of the machine's cores.
@@ -70,14 +113,14 @@ func (m *machine) struckBy(f *history.Fault) bool {
 	})
 }
 
-// usualUnits is the median work of the machines that are like this one.
-func (c *column) usualUnits(like runner) int {
-	var units []int
+// usual is the median of some figure over the machines that are like this one.
+func (c *column) usual(like runner, figure func(runner) float64) float64 {
+	var figures []float64
 	for _, r := range c.runners {
 		if r.has(Edge) == like.has(Edge) && r.has(Crowd) == like.has(Crowd) {
-			units = append(units, r.Units)
+			figures = append(figures, figure(r))
 		}
 	}
-	slices.Sort(units)
-	return units[len(units)/2]
+	slices.Sort(figures)
+	return figures[len(figures)/2]
 }

@@ -65,23 +65,26 @@ func (s *Sheet) Complete(dir string, schedule Schedule) error {
 	return nil
 }
 
-// staging finds when a target's node came to hold its new sessions.
+// staging finds when a target's node came to hold its new sessions. A last thousandth is left out: those are spares, which come and go.
 func (s *Sheet) staging(p *Process, number int, storm storm) {
-	held, begun := 0, false
+	var rises []poll
 	for _, poll := range p.polls {
 		switch {
-		case poll.at > storm.closes:
-			return
-		case poll.at <= storm.known || !begun:
-			held, begun = poll.held, true
-		case poll.held > held:
-			phase := s.phase(Staging, number, storm.known)
-			for range poll.held - held {
-				phase.Finished.Add(poll.at.Sub(storm.known))
-			}
-			phase.credit(p.ID, poll.held-held, poll.at.Sub(storm.known))
-			held = poll.held
+		case poll.at <= storm.known || rises == nil:
+			rises = append(rises[:0], poll)
+		case poll.at <= storm.closes && poll.held > rises[len(rises)-1].held:
+			rises = append(rises, poll)
 		}
+	}
+	for i := 1; i < len(rises); i++ {
+		if most := rises[len(rises)-1].held; 1000*(most-rises[i-1].held) <= most-rises[0].held {
+			return
+		}
+		phase, staged, after := s.phase(Staging, number, storm.known), rises[i].held-rises[i-1].held, rises[i].at.Sub(storm.known)
+		for range staged {
+			phase.Finished.Add(after)
+		}
+		phase.credit(p.ID, staged, after)
 	}
 }
 

@@ -3,7 +3,6 @@ package timesheet
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -117,8 +116,8 @@ func columnsOf(sheets []*Sheet) (columns []*column) {
 				parts[m] = Part{max(parts[m].Units, part.Units), max(parts[m].Last, part.Last)}
 			}
 		}
-		for m := range maps.Keys(parts) {
-			c.runners = append(c.runners, runner{m, parts[m]})
+		for m, part := range parts {
+			c.runners = append(c.runners, runner{m, part})
 		}
 		slices.SortFunc(c.runners, func(a, b runner) int {
 			return cmp.Or(cmp.Compare(a.Last, b.Last), cmp.Compare(a.Units, b.Units), cmp.Compare(b.name, a.name))
@@ -183,6 +182,9 @@ func Table(sheets []*Sheet, floors Floors) string {
 	row("Busiest edge, %: processor/its top thread/asleep", func(c *column) string { return busiestOf(sheets, c.bulk(), Edge) })
 	row("Busiest node, likewise", func(c *column) string { return busiestOf(sheets, c.bulk(), Node) })
 	row("**The last,** and why", func(c *column) string { return c.whyLast(sheets) })
+	if len(sheets) > 1 {
+		row("The last tenth, and why", func(c *column) string { return c.whyTail(sheets) })
+	}
 	return markdown(rows) + "\n" + markdown(gapRows(sheets))
 }
 
