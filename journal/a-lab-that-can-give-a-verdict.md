@@ -77,6 +77,24 @@ The peak is played only if the pilot drops no call, or only void ones. Its answe
 Hosts are left out only by their trial, before the federation starts. The trial takes 20 s.
 Every run is listed here, and nothing is subtracted.
 
+### After the edges' fixes
+
+This was written before pilot 4. One machine now shows [nobody busy, and no tail](where-the-time-goes.md). It cannot show what a host does to the others when its time is stolen, nor what a real network costs.
+
+| run | question |
+|---|---|
+| `standard-pilot` | Does it still drop no call, and which step of the gap grows on separate machines? |
+| `standard-peak` | Do edges that fall behind now catch up within the window, with every promise kept? In each phase, are the last machines those whose time was stolen, those that a fault struck, or those that waited for others? |
+
+**The layout stays.** In peak 2 all pods had the same load, and lost from 1 to 44% of their time. So the theft is not the load's own, and these would not have helped:
+
+| option | why not |
+|---|---|
+| Five pods for a pair of planes | It lightens each edge, which is the thing under test, and leaves too few processors for the nodes. |
+| Only machines of 8, so that the best 60 of 137 take the pods | Each other one would run two or three nodes. A node sends about 40,000 packets a second, and the one machine that sent 100,000 collapsed (pilot 1). |
+| Nodes on 2 processors, and 38 spare pods | With the network's tunnel a node keeps 1.4 busy. And spares help only if the trial foretells theft, which it did not. |
+| A trial that sleeps and wakes as a run does | Perhaps a processor that never halts is seldom robbed, which would explain that. It is not tested. The rule for a void run uses the trial's figures, so the trial stays. |
+
 ## The runs
 
 | run | commit | seed | verdict | calls dropped | gap p50; p99.9, ms | what happened |

@@ -19,7 +19,9 @@ import (
 	"baton/internal/base/proctest"
 	"baton/internal/edge/addresses"
 	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/machine"
+	"baton/internal/verify/lab/timesheet"
 
 	"github.com/prometheus/procfs"
 )
@@ -170,7 +172,7 @@ func TestStandardUEsOnSeveralHostsKeepEveryPromise(t *testing.T) {
 	hosts, port := manyHosts("phones", "nodes", "nodes", "phones")
 	var all []*labRun
 	for i := range 4 {
-		all = append(all, start(t, "standard.yaml", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
+		all = append(all, start(t, "standard.yaml", "--timesheet", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
 	}
 	for _, r := range all {
 		r.exit(0)
@@ -179,6 +181,16 @@ func TestStandardUEsOnSeveralHostsKeepEveryPromise(t *testing.T) {
 		}
 	}
 	checkAgain(t, all[0])
+	sheets, err := timesheet.Read(history.Dir(all[0].out))
+	if err != nil || len(sheets) != len(all) {
+		t.Fatalf("the first host has %d timesheets: %v", len(sheets), err)
+	}
+	table := timesheet.Table(sheets, nil)
+	for _, heading := range []string{"| attach |", "| N2 handovers 1 |", "| idle moves 1 |", "handovers of calls"} {
+		if !strings.Contains(table, heading) {
+			t.Errorf("no %q in\n%s", heading, table)
+		}
+	}
 }
 
 func TestNoGNBNoticesATakeover(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/meet"
+	"baton/internal/verify/lab/scenario"
 	"baton/internal/verify/lab/timesheet"
 )
 
@@ -53,6 +55,9 @@ func (n *node) subject() timesheet.Subject {
 	default:
 		s.Role = timesheet.Node
 		s.Progress = func(ctx context.Context) (held, unbilled int, err error) {
+			if !n.isWorthAsking() {
+				return 0, 0, errNotAsked
+			}
 			status, err := n.run.api.NodeStatus(ctx, n.id)
 			if err != nil {
 				return 0, 0, err
@@ -61,6 +66,19 @@ func (n *node) subject() timesheet.Subject {
 		}
 	}
 	return s
+}
+
+var errNotAsked = errors.New("the node was not asked")
+
+// isWorthAsking spares a node the cost of a status, unless a storm has yet to reach it or the traffic is over.
+func (n *node) isWorthAsking() bool {
+	now := n.run.clock()
+	if n.run.start.Load() == 0 {
+		now = 0
+	}
+	return now > n.run.Plan.RunFor || slices.ContainsFunc(n.run.Plan.Storms, func(s scenario.Storm) bool {
+		return now < s.Closes && slices.ContainsFunc(s.Legs, func(leg scenario.Leg) bool { return leg.To == n.id.Core() })
+	})
 }
 
 func (n *node) pid() int {
