@@ -62,7 +62,6 @@ type Gateway struct {
 
 	governor triage.Governor
 	gauge    triage.Gauge
-	transit  triage.Transit
 	waited   time.Duration // of the datagram in hand
 
 	senders, receivers table.Expected[session.Address, phone]

@@ -15,9 +15,8 @@ import (
 func (g *Gateway) Turned(now mono.Time, queue, spare time.Duration) {
 	g.links.Turn.Queue, g.links.Turn.Spare = queue, spare
 	g.gauge.Turned(&g.governor, now, g.links.Turn)
-	g.transit.Count(now, g.links.Turn.FirstLegs)
 	if t, self := g.links.Topology, g.links.Self; t.Core(self.Core()) != nil {
-		g.mesh.SetFull(g.transit.Full(t.Core(self.Core()).Capacity.TransitCalls, t.Replicas(self.Shard())))
+		g.mesh.SetFull(g.links.Transit.Full(now, t.Core(self.Core()).Capacity.TransitCalls, t.Replicas(self.Shard())))
 	}
 	g.links.Turn, g.links.Level = triage.Turn{}, g.governor.Level()
 	g.mesh.SetLevel(uint8(g.links.Level))
@@ -35,7 +34,6 @@ func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) boo
 			return false
 		}
 		g.links.Turn.Packets++
-		g.links.CountTransit(f)
 		return g.links.Send(to[f.Leg], f)
 	}
 	if f.Packet.Class != frame.Voice {
@@ -49,7 +47,15 @@ func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) boo
 		return false
 	}
 	g.resender.voice.keep(g.links.Now, f, to)
+	f.Leg = 0
+	g.countTransit(p, f) // last, since a note takes the place of f's bytes
 	return true
+}
+
+func (g *Gateway) countTransit(p *phone, f *frame.Frame) {
+	if !g.links.InTransit(p.address, f) {
+		g.sendNote(0, p, frame.AnyFarEnd, 0, &frame.Full{})
+	}
 }
 
 // refused follows word that there is no room for the voice to a phone.

@@ -27,7 +27,6 @@ func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 // sheds reports whether a phone's frame is dropped for want of room. While there is room, a late one is still worth delivering.
 func (g *Gateway) sheds(f *frame.Frame) bool {
 	g.links.Turn.Packets++
-	g.links.CountTransit(f)
 	_, shed := g.links.Triage(f, g.waited)
 	return shed && g.links.Level != 0
 }
@@ -67,6 +66,7 @@ func (g *Gateway) take(now mono.Time) {
 		if !g.noteWay(p, f) {
 			continue
 		}
+		g.countTransit(p, f)
 		if f.Packet.Note() {
 			g.takeNote(p, f)
 		} else {

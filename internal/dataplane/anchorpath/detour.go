@@ -104,7 +104,10 @@ func (p *Path) Detour(from session.NodeID, f *frame.Frame) {
 		p.counts.Add(stats.Stale)
 		return
 	}
-	p.count(f)
+	if !f.Packet.Note() {
+		p.counts.Add(stats.Anchored)
+	}
+	p.links.InTransit(a, f) // an emergency always fits
 	f.Become(frame.Outbound)
 	p.sendOut(p.links.Self.Shard(), p.links.Topology.GatewayNodes(centre), f)
 }

@@ -80,7 +80,7 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	if r.refused && f.Packet.Class == frame.Voice {
 		p.takeVoiceAsAdmission(r)
 	}
-	p.count(f)
+	p.count(r, f)
 	f.Become(frame.Outbound)
 	f.Origin.ID = uint64(r.ID)
 	anchor, gateways := p.links.Topology.WayTo(f.Packet.Destination)
@@ -165,7 +165,7 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 	case r.refused && f.Packet.Class == frame.Voice && !f.Packet.Emergency() && p.withholds(from, r, f):
 		p.counts.Add(stats.NoPlace)
 	default:
-		p.count(f)
+		p.count(r, f)
 		f.Become(frame.Downlink)
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
 			p.sendCopy(r, f)
@@ -210,9 +210,12 @@ func invitesCall(f *frame.Frame) bool {
 }
 
 // count counts a frame that goes on, unless it is a note.
-func (p *Path) count(f *frame.Frame) {
-	if !f.Packet.Note() {
-		p.counts.Add(stats.Anchored)
-		p.links.CountTransit(f)
+func (p *Path) count(r *route, f *frame.Frame) {
+	if f.Packet.Note() {
+		return
+	}
+	p.counts.Add(stats.Anchored)
+	if !p.links.InTransit(r.Address, f) {
+		p.tellOwnerFull(r, frame.AnyFarEnd)
 	}
 }

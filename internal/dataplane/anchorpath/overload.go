@@ -22,6 +22,10 @@ func (p *Path) refuse(other session.NodeID, f *frame.Frame, from session.NodeID)
 		p.answer(from, r, f, &frame.Full{})
 		return
 	}
-	note := frame.Frame{Kind: frame.Downlink, Packet: frame.PackNote(p.note[:], f.Packet.Destination, r.Address, 0, &frame.Full{})}
+	p.tellOwnerFull(r, f.Packet.Destination)
+}
+
+func (p *Path) tellOwnerFull(r *route, far session.Address) {
+	note := frame.Frame{Kind: frame.Downlink, Packet: frame.PackNote(p.note[:], far, r.Address, 0, &frame.Full{})}
 	p.links.Send(p.links.Pick(r.Owner, r.Address, r.replicas, 0), &note)
 }

@@ -87,6 +87,9 @@ func (p *Path) Turn() (t triage.Turn) {
 	return t
 }
 
+// Transit returns the node's budget as an anchor.
+func (p *Path) Transit() *triage.Transit { return &p.links.Transit }
+
 // SetTopology takes a federation that has grown.
 func (p *Path) SetTopology(t *federation.Topology) {
 	grown := t.LayoutVersion() > p.links.Topology.LayoutVersion()

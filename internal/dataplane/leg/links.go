@@ -36,6 +36,8 @@ type Links struct {
 	Counts *stats.Counts
 	// Turn counts the packets of the present turn.
 	Turn triage.Turn
+	// Transit is this node's budget as an anchor or a gateway.
+	Transit triage.Transit
 	// Copying is set while what is sent is for the target of a handover.
 	Copying bool
 	// Local takes the frames that this node sends to itself.

@@ -37,11 +37,10 @@ func (l *Links) Drops(f *frame.Frame, waited time.Duration) bool {
 	return shed
 }
 
-// CountTransit counts a frame that this node passes on as an anchor or a gateway: see triage.Transit.
-func (l *Links) CountTransit(f *frame.Frame) {
-	if f.Leg == 0 && f.Packet.Class == frame.Voice && !f.Packet.Note() {
-		l.Turn.FirstLegs++
-	}
+// InTransit counts a frame to or from an address, which this node passes on as an anchor or a gateway. It reports false if the
+// address's serving shard must be told, by a Full note from frame.AnyFarEnd, that a new call does not fit.
+func (l *Links) InTransit(a session.Address, f *frame.Frame) bool {
+	return f.Leg != 0 || f.Packet.Class != frame.Voice || f.Packet.Note() || l.Transit.Pass(l.Now, a, &f.Packet)
 }
 
 // Drop counts a packet that this node drops unread, for its wait, or for the node's own level.

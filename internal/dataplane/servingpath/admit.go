@@ -19,6 +19,8 @@ import (
 const (
 	// arrivingFor is how long after a handover a call that has no place counts as an arrival, and not as settled.
 	arrivingFor = time.Second
+	// diallingFor outlasts the time in which a new call is established, and a round trip to its gateway.
+	diallingFor = 600 * time.Millisecond
 	// A phone's call is given up after 300 ms of refusals, if they are less than 150 ms apart.
 	tellPhoneEvery = 60 * time.Millisecond
 	// The siblings and the anchor are told every tellNodesEvery, or every tellAnchorEvery while the anchor goes on sending.
@@ -33,6 +35,7 @@ type call struct {
 	refusedAt mono.Time // when the call was last refused, or zero if it has had a place since
 	place     admission.Place
 
+	dialledAt                mono.Time // when it was last admitted as a new call
 	phoneToldAt, nodesToldAt mono.Time
 	deferredAt               mono.Time // when its reservation was first deferred, or zero if it has had a place since
 	anchorToldAt             mono.Time // of that
@@ -198,6 +201,9 @@ func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
 	switch verdict {
 	case admission.Admitted:
+		if why == admission.Dialling {
+			c.dialledAt = p.now()
+		}
 		p.placed(b)
 	case admission.Deferred:
 		p.putOff(b)
@@ -301,6 +307,15 @@ func (p *Path) Displace(id session.ID) {
 		if p.serves(b) && b.Phase == session.Serving && !b.doubted {
 			p.sayFull(b, frame.AnyFarEnd)
 		}
+	}
+}
+
+// foundNoTransit takes the word of an anchor or a gateway that a new call does not fit there. That cannot tell one from the second
+// direction of an older call, which keeps its place.
+func (p *Path) foundNoTransit(b *bearer) {
+	if c := b.call; c != nil && c.place.Held() && p.within(diallingFor, c.dialledAt) && !p.inEmergency(b) {
+		p.freePlace(b)
+		p.Displace(b.ID)
 	}
 }
 

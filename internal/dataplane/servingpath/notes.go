@@ -67,6 +67,10 @@ func (p *Path) noteUp(b *bearer, f *frame.Frame) {
 
 // noteDown sends a phone a note.
 func (p *Path) noteDown(b *bearer, origin *frame.Origin, note *frame.Packet) {
+	if !origin.Phone() && note.Source == frame.AnyFarEnd && note.Full() {
+		p.foundNoTransit(b)
+		return
+	}
 	if !origin.Phone() {
 		p.overhear(note)
 	}

@@ -36,8 +36,6 @@ type Turn struct {
 	Shed    int           // and how many it dropped for its own level
 	// DataBytes is the size of the packets that are not voice.
 	DataBytes int
-	// FirstLegs is the voice packets of leg 0 that it passed on as an anchor or a gateway.
-	FirstLegs int
 }
 
 // tally is the turns of one window.

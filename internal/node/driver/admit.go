@@ -31,8 +31,7 @@ type places struct {
 	rationUntil        mono.Time // see rationBeacons
 	byLot              bool      // the loop has been drowning, and its level has shed established calls since
 
-	transit     triage.Transit // as an anchor
-	transitFull bool           // by that, or by a gateway's
+	transitFull bool // as an anchor, or by a gateway's
 
 	// The datagrams since countedAt, and their rate before then.
 	received, dataBytes int
@@ -84,7 +83,7 @@ func (l *PacketLoop) tickBook() {
 	})
 	p.full.Store(p.book.Full())
 	if !l.inOrbit {
-		p.transitFull = p.transit.Full(core.Capacity.TransitCalls, l.replicas) || slices.ContainsFunc(l.path.Topology().GatewaysInService(), l.mesh.Full)
+		p.transitFull = l.path.Transit().Full(l.now, core.Capacity.TransitCalls, l.replicas) || slices.ContainsFunc(l.path.Topology().GatewaysInService(), l.mesh.Full)
 		l.mesh.SetFull(p.transitFull)
 	}
 	l.rationBeacons()

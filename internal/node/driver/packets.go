@@ -303,7 +303,6 @@ func (l *PacketLoop) measure(datagrams []udp.Datagram, worked time.Duration) {
 	turn := l.path.Turn()
 	l.places.received += len(datagrams)
 	l.places.dataBytes += turn.DataBytes
-	l.places.transit.Count(l.now, turn.FirstLegs)
 	turn.Queue, turn.Spare = queue, l.pace.turn-worked
 	l.pace.count(l.now, turn.Packets+relayed*packetsPerRelayed, bytes, worked)
 	l.pressure.Turned(&l.governor, l.now, turn)

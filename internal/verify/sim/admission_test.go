@@ -126,6 +126,29 @@ func TestAFullAnchorOrGatewayRefusesNewCallsAndKeepsTheRest(t *testing.T) {
 	}
 }
 
+// Bug 2702.
+func TestCallsThatBeginTogetherKeepToABudgetOfTransit(t *testing.T) {
+	for kind, most := range map[federation.Kind]int{federation.Ground: 9, federation.Gateway: 18} {
+		l := fourPlanes()
+		l.transit, l.spareGateway = map[federation.Kind]int{kind: most}, true
+		stage(t, fmt.Sprint(kind), 1, l, func(s scene) {
+			const settledCalls, budget = 6, 18
+			phones := s.attachedUnder(planeA, 3*budget)
+			settled := phones[:settledCalls]
+			s.dial(settled)
+			s.run(second)
+			began := s.now
+			s.dial(phones[settledCalls:])
+			s.run(10 * second)
+			full := s.now
+			s.run(2 * second)
+			carried := s.clearCalls(phones, full)
+			s.require(carried >= budget*2/3 && carried <= budget+3, "%d calls are clear", carried)
+			s.require(s.clearCalls(settled, began) == settledCalls, "a call that was established has suffered")
+		})
+	}
+}
+
 func TestAStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {
 	stage(t, "three planes", 1, fourPlanes(), stormOntoThinLinks(t, 10*second, 19*second))
 }
