@@ -1052,8 +1052,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
 | 2720 | [A keeper could take a session](bug-2720-a-keeper-could-take-a-session.md) | Fixed | `TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM`, `TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer` |
 | 2721 | [Below level 6 a fetch gave up on a replaced edge that was only behind](bug-2720-a-keeper-could-take-a-session.md#which-edges-are-waited-for-2721) | **Open**, but only for an edge that has never been heard or named | `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind` |
-| 2701 | [One dead node makes a third of a plane's silent UEs deaf to its other UEs](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
-| 2702 | [Calls that begin together pass a budget of transit calls](outside-check-of-lanes-and-loans.md#findings) | **Open** | None |
+| 2701 | One dead node made a third of a plane's silent UEs deaf to its other UEs. A callee answered the caller's Ask by its leg 0, which it did not know to be dead. For other callers the anchor answers. | Fixed: a note is answered by the replica that brought it | `TestASilentPhoneOfADeadReplicaHearsACallFromItsOwnPlane` |
+| 2702 | [Calls that began together passed a budget of transit calls](bug-2702-calls-that-begin-together.md) | Fixed | `TestCallsThatBeginTogetherKeepToABudgetOfTransit` |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |
 | 2506 | [A call that died with its target edge, before any core served it there, had no witness](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestACallThatDiesWithItsTargetIsInItsHistory` |
 | 2507 | [A next handover within a core still displaces a spare that has just been woken](second-reading-of-level-6.md) | **Open**; only read | None |
