@@ -1058,3 +1058,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2506 | [A call that died with its target edge, before any core served it there, had no witness](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestACallThatDiesWithItsTargetIsInItsHistory` |
 | 2507 | [A next handover within a core still displaces a spare that has just been woken](second-reading-of-level-6.md) | **Open**; only read | None |
 | 2508 | A target delivered forwarded voice under the last state's profile, though its core had offered a later one | Fixed: it then waits for its core's answer | Seed 29 of `TestEdgeSeeds` |
+| 2860 | A Diameter listener could be given its node's API's port, or TLS peers at a node that has no certificate. Both files were accepted, and could not work. | Fixed: they are refused with their line | `TestADiameterListenerMustFitItsNodesAPI` |
+| 2861 | A mistyped address, a tab or a pasted fence in a YAML file was refused in a library's words, and a key with a foreign letter for its length | Fixed | `TestARefusalNamesItsCause`, `TestAKeyOfTheRightLengthIsNotBlamedOnItsLength` |

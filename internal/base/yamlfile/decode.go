@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"reflect"
 	"regexp"
 	"slices"
@@ -59,6 +60,13 @@ func decode(text []byte, v any, check func() error) *Error {
 // YAML would read 026 as 22, and put 1.000 in an integer as 1.
 var wholeNumber = regexp.MustCompile(`^[-+]?(0|[1-9][0-9_]*|0x[0-9a-fA-F_]+)$`)
 
+// addressForms says how addresses are written, since their parsers' errors name Go's functions and no remedy.
+var addressForms = map[reflect.Type]string{
+	reflect.TypeFor[netip.Addr]():     "an IP address alone, such as 192.0.2.1",
+	reflect.TypeFor[netip.AddrPort](): "an IP address and a port, such as 192.0.2.1:5000",
+	reflect.TypeFor[netip.Prefix]():   "a prefix, such as 192.0.2.0/24, or 192.0.2.1/32 for one address",
+}
+
 // fits refuses what the library would pass over or read as something else: an
 // unknown key, an empty item of a list, and a number that is not plainly one.
 func fits(n *yaml.Node, t reflect.Type, name string) *Error {
@@ -66,9 +74,15 @@ func fits(n *yaml.Node, t reflect.Type, name string) *Error {
 		t = t.Elem()
 	}
 	value := reflect.New(t)
-	_, isText := value.Interface().(encoding.TextUnmarshaler)
+	text, isText := value.Interface().(encoding.TextUnmarshaler)
 	switch {
-	case IsNull(n) || isText:
+	case IsNull(n):
+	case isText && n.Kind != yaml.ScalarNode:
+		return errorAt(n.Line, "%s must be a single value", name)
+	case isText:
+		if form, isAddress := addressForms[t]; isAddress && text.UnmarshalText([]byte(n.Value)) != nil {
+			return errorAt(n.Line, "%s: %.60q is not %s", name, n.Value, form)
+		}
 	case t.Kind() == reflect.Struct:
 		return fitsStruct(n, t, name)
 	case t.Kind() == reflect.Slice:
@@ -80,6 +94,10 @@ func fits(n *yaml.Node, t reflect.Type, name string) *Error {
 			return errorAt(n.Line, "%s: %.40q is not a time with a unit, such as 60s", name, n.Value)
 		}
 		n.Tag = "!!str" // also a bare 0
+	case t.Kind() == reflect.Bool:
+		if n.Load(value.Interface()) != nil {
+			return errorAt(n.Line, "%s must be true or false, with no quotes", name)
+		}
 	case value.Elem().CanInt() || value.Elem().CanUint():
 		if !wholeNumber.MatchString(n.Value) {
 			return errorAt(n.Line, "%s: %.40q is not a whole number; write digits only, with no leading zero", name, n.Value)
@@ -107,7 +125,11 @@ func fitsStruct(n *yaml.Node, t reflect.Type, name string) *Error {
 			keys = slices.DeleteFunc(keys, func(key string) bool { return key == "-" })
 			return errorAt(key.Line, "unknown field %.40q; the fields here are %s", key.Value, strings.Join(keys, ", "))
 		}
-		if fault := cmp.Or(fits(value, t.Field(i).Type, key.Value), fitsTag(value, t.Field(i).Tag.Get("number"), key.Value)); fault != nil {
+		written := t.Field(i).Type
+		if t.Field(i).Tag.Get("written") == "text" { // its struct's UnmarshalYAML reads it
+			written = reflect.TypeFor[string]()
+		}
+		if fault := cmp.Or(fits(value, written, key.Value), fitsTag(value, t.Field(i).Tag.Get("number"), key.Value)); fault != nil {
 			return fault
 		}
 	}

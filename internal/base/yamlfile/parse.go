@@ -56,6 +56,32 @@ func libraryError(err error) *Error {
 	}
 }
 
+// pasted lists what editors and web pages leave in a line, and the library refuses without naming it.
+var pasted = []struct {
+	line  *regexp.Regexp
+	cause string
+}{
+	{regexp.MustCompile(`^ *\t`), "this line is indented with a tab, and YAML takes only spaces"},
+	{regexp.MustCompile("^ *```"), "this line is a Markdown fence; delete it"},
+	{regexp.MustCompile(`(^ *|[:-])\x{a0}`), "this line has a no-break space; type a plain one"},
+}
+
+// withCause replaces a syntax error by its cause, if that is on its line or the one before, where a value that runs on begins.
+func withCause(fault *Error, text []byte) *Error {
+	number := 0
+	for line := range bytes.Lines(text) {
+		if number++; number != fault.Line && number != fault.Line-1 {
+			continue
+		}
+		for _, p := range pasted {
+			if p.line.Match(line) {
+				return errorAt(number, "%s", p.cause)
+			}
+		}
+	}
+	return fault
+}
+
 // ReadFile returns a file's text, or as much of it as Parse needs to refuse it for its size.
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -84,7 +110,7 @@ func Parse(text []byte) (*yaml.Node, *Error) {
 		case errors.Is(err, io.EOF):
 			return new(expansion).expand(root, 0)
 		case err != nil:
-			return nil, libraryError(err)
+			return nil, withCause(libraryError(err), text)
 		case len(document.Content) == 0 || IsNull(document.Content[0]):
 		case IsNull(root):
 			root = document.Content[0]

@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"fmt"
+	"net/netip"
 	"runtime"
 	"strings"
 	"testing"
@@ -45,6 +46,31 @@ func TestAHugeFileGetsAShortRefusalForLittleMemory(t *testing.T) {
 		}
 		if used := after.TotalAlloc - before.TotalAlloc; used > 256<<20 {
 			t.Errorf("%.20q took %d MiB", text, used>>20)
+		}
+	}
+}
+
+func TestARefusalNamesItsCause(t *testing.T) {
+	type settings struct {
+		Hosts []netip.Addr   `yaml:"hosts"`
+		At    netip.AddrPort `yaml:"at"`
+		Range *netip.Prefix  `yaml:"range"`
+		On    bool           `yaml:"enabled"`
+	}
+	for text, want := range map[string]string{
+		"hosts: [192.0.2.1]\nat: 192.0.2.1:5\nrange: 10.0.0.0/8\nenabled: yes": "",
+
+		"hosts: [pcscf.example.org]":    `f:1: an item of hosts: "pcscf.example.org" is not an IP address alone`,
+		"enabled: true\nat: 192.0.2.1":  `f:2: at: "192.0.2.1" is not an IP address and a port`,
+		"range: 10.0.0.0":               `f:1: range: "10.0.0.0" is not a prefix`,
+		"range: [10.0.0.0/8]":           "f:1: range must be a single value",
+		`enabled: "true"`:               "f:1: enabled must be true or false",
+		"hosts:\n\t- 192.0.2.1":         "f:2: this line is indented with a tab",
+		"```yaml\nenabled: true\n```":   "f:1: this line is a Markdown fence",
+		"enabled:\u00a0true\nhosts: []": "f:1: this line has a no-break space",
+	} {
+		if err := Decode("f", []byte(text), new(settings), accept); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q gives %v, and should give %q", text, err, want)
 		}
 	}
 }

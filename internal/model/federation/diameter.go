@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"baton/internal/base/yamlfile"
@@ -101,21 +102,47 @@ func (t *Topology) checkDiameter() error {
 	case len(d.Peers) > maxDiameterPeers:
 		return yamlfile.At(fmt.Errorf("%d peers are more than the most, %d", len(d.Peers), maxDiameterPeers), "peers")
 	}
-	for _, l := range d.Listen {
+	for i, l := range d.Listen {
 		name := l.Node
 		coreName, _, _ := strings.Cut(name, ".")
 		// Only the core is checked: a shard's nodes leave the file by themselves once it has been emptied.
 		if core := t.CoreNamed(coreName); core == nil || !slices.Contains(t.Grounds, core.ID) || !nodeNamePattern.MatchString(name) {
-			return yamlfile.At(fmt.Errorf("%q is not the name of a ground node, such as ground-1.0.2", name), "listen")
+			return yamlfile.At(fmt.Errorf("%q is not the name of a ground node, such as ground-1.0.2", name), "listen", i)
 		}
 		if !l.At.Addr().Is4() || l.At.Port() == 0 || l.At != d.ListenerOf(name) {
-			return yamlfile.At(fmt.Errorf("%s needs one IPv4 address and port, such as 192.0.2.10:3868", name), "listen")
+			return yamlfile.At(fmt.Errorf("%s needs one IPv4 address and port, such as 192.0.2.10:3868", name), "listen", i)
 		}
 	}
 	for i := range d.Peers {
 		if err := t.checkDiameterPeer(&d.Peers[i], d.Peers[:i]); err != nil {
-			return yamlfile.At(fmt.Errorf("the peer %q: %w", d.Peers[i].Host, err), "peers")
+			return yamlfile.At(fmt.Errorf("the peer %q: %w", d.Peers[i].Host, err), "peers", i)
 		}
+	}
+	for i, l := range d.Listen {
+		if err := t.checkBesideAPI(l); err != nil {
+			return yamlfile.At(err, "listen", i)
+		}
+	}
+	return nil
+}
+
+// checkBesideAPI fails if a listener would take its node's API's port, or needs a certificate that the API does not have.
+func (t *Topology) checkBesideAPI(l DiameterListener) error {
+	id, err := t.NodeNamed(l.Node)
+	if err != nil {
+		return nil //nolint:nilerr // its shard has been emptied
+	}
+	api, err := ParseEndpoint(t.Node(id).API)
+	if err != nil {
+		return nil //nolint:nilerr // it has no API
+	}
+	sameHost := l.At.Addr().IsUnspecified() || l.At.Addr().String() == api.Host
+	speaksTLS := func(p DiameterPeer) bool { return p.Certificate != "" }
+	switch {
+	case sameHost && strconv.Itoa(int(l.At.Port())) == api.Port:
+		return fmt.Errorf("%s serves its API at port %s; give Diameter another, such as 3868", l.Node, api.Port)
+	case !api.TLS && slices.ContainsFunc(t.Access.IMS.Diameter.Peers, speaksTLS):
+		return fmt.Errorf("a peer with a certificate needs TLS, which %s lacks while its api is on loopback; write that as https://%s", l.Node, api.Address())
 	}
 	return nil
 }

@@ -38,3 +38,25 @@ func TestDiameterSettingsThatCannotWorkOrAreUnsafeAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestADiameterListenerMustFitItsNodesAPI(t *testing.T) {
+	fingerprint := strings.Repeat("AB", 32)
+	for _, c := range []struct{ api, at, certificate, want string }{
+		{"127.0.0.1:17000", "127.0.0.2:17000", "", ""},
+		{"127.0.0.1:17000", "127.0.0.1:17000", "", "serves its API at port 17000"},
+		{"127.0.0.1:17000", "0.0.0.0:17000", "", "serves its API at port 17000"},
+		{"127.0.0.1:17000", "127.0.0.1:3868", fingerprint, "https://127.0.0.1:17000"},
+		{"https://127.0.0.1:17000", "127.0.0.1:3868", fingerprint, ""},
+	} {
+		base := federationtest.Small()
+		f, name := base.Clone(), base.NodeName(base.Homes[0].Node(0))
+		f.Cores[0].Shards[0].Nodes[0].API = c.api
+		f.Access.IMS = federation.IMS{PCSCF: []netip.Addr{netip.MustParseAddr("192.0.2.60")}, Diameter: federation.Diameter{
+			Listen: []federation.DiameterListener{{Node: name, At: netip.MustParseAddrPort(c.at)}},
+			Peers:  []federation.DiameterPeer{{Host: "p", Role: federation.PCSCF, Address: netip.MustParseAddr("127.0.0.1"), Certificate: c.certificate}},
+		}}
+		if _, err := federation.New(f); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %+v the error is %v", c, err)
+		}
+	}
+}

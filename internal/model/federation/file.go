@@ -120,14 +120,14 @@ type Shard struct {
 
 // Node says where one process is reached, and where it listens if that differs.
 type Node struct {
-	Address     netip.AddrPort `yaml:"address"`               // the UDP host:port at which other nodes and phones reach it; a host name is looked up every 10 s, and its lowest IPv4 address is used
-	Host        string         `yaml:"-"`                     // the name that Address was resolved from, if any
-	Listen      netip.Addr     `yaml:"listen,omitempty"`      // behind 1:1 NAT: the machine's own address; the NAT must also work from behind it
-	API         string         `yaml:"api,omitempty"`         // the TCP host:port of its HTTP API, which has TLS unless it is on loopback
-	Site        string         `yaml:"site,omitempty"`        // ground and gateway: the building that it is in (ground default: the core's name)
-	Retire      bool           `yaml:"retire,omitempty"`      // gateway and edge: true takes it out of service; it keeps its place, since that is its name
-	Incarnation uint32         `yaml:"incarnation,omitempty"` // counts the node's moves, so that its shard can refuse an earlier process; written by `baton apply`
-	MovedFrom   *Node          `yaml:"moved_from,omitempty"`  // where it was until `baton repair` moved it, and where `baton repair --return` puts it back
+	Address     netip.AddrPort `yaml:"address" written:"text"` // the UDP host:port at which other nodes and phones reach it; a host name is looked up every 10 s, and its lowest IPv4 address is used
+	Host        string         `yaml:"-"`                      // the name that Address was resolved from, if any
+	Listen      netip.Addr     `yaml:"listen,omitempty"`       // behind 1:1 NAT: the machine's own address; the NAT must also work from behind it
+	API         string         `yaml:"api,omitempty"`          // the TCP host:port of its HTTP API, which has TLS unless it is on loopback
+	Site        string         `yaml:"site,omitempty"`         // ground and gateway: the building that it is in (ground default: the core's name)
+	Retire      bool           `yaml:"retire,omitempty"`       // gateway and edge: true takes it out of service; it keeps its place, since that is its name
+	Incarnation uint32         `yaml:"incarnation,omitempty"`  // counts the node's moves, so that its shard can refuse an earlier process; written by `baton apply`
+	MovedFrom   *Node          `yaml:"moved_from,omitempty"`   // where it was until `baton repair` moved it, and where `baton repair --return` puts it back
 }
 
 // Load reads and checks a federation file, and looks up its names. A node whose name does not resolve is at Nowhere.

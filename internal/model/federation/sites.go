@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/session"
 )
 
@@ -53,17 +54,21 @@ func (f *File) validateSites() error {
 	for _, c := range f.Cores {
 		planes[c.Name] = c.Kind == Plane
 	}
-	for _, c := range f.Cores {
-		for _, shard := range c.Shards {
-			for _, n := range shard.Nodes {
+	for i, c := range f.Cores {
+		for j, shard := range c.Shards {
+			for k, n := range shard.Nodes {
+				var err error
 				switch {
 				case n.Site == "":
 				case c.Kind == Plane:
-					return fmt.Errorf("core %q: a plane's nodes fly together and have no site; remove site %q", c.Name, n.Site)
+					err = fmt.Errorf("core %q: a plane's nodes fly together and have no site; remove site %q", c.Name, n.Site)
 				case !namePattern.MatchString(n.Site):
-					return fmt.Errorf("core %q: site %q is not lower-case letters, digits and hyphens", c.Name, n.Site)
+					err = fmt.Errorf("core %q: site %q is not lower-case letters, digits and hyphens", c.Name, n.Site)
 				case planes[n.Site]:
-					return fmt.Errorf("core %q: site %q has the name of a plane", c.Name, n.Site)
+					err = fmt.Errorf("core %q: site %q has the name of a plane", c.Name, n.Site)
+				}
+				if err != nil {
+					return yamlfile.At(err, "cores", i, "shards", j, "nodes", k, "site")
 				}
 			}
 		}

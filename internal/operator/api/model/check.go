@@ -56,13 +56,14 @@ func ParseKey(what, text string) (key [16]byte, err error) {
 	if text == "" {
 		return key, fmt.Errorf("%s is empty; it must be 32 hex digits", what)
 	}
-	if len(text) != 2*len(key) {
-		return key, fmt.Errorf("%s has %d characters; it must be 32 hex digits", what, utf8.RuneCountInString(text))
+	if n := utf8.RuneCountInString(text); n != 2*len(key) {
+		return key, fmt.Errorf("%s has %d characters; it must be 32 hex digits", what, n)
 	}
-	if _, err := hex.Decode(key[:], []byte(text)); err != nil {
+	decoded, err := hex.DecodeString(text)
+	if err != nil {
 		return key, fmt.Errorf("%s has a character that is not a hex digit", what)
 	}
-	return key, nil
+	return [16]byte(decoded), nil
 }
 
 // ParseKeys reads K and either OP or OPc, or both if they agree, and returns K and OPc.

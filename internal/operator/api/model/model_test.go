@@ -79,3 +79,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyOfTheRightLengthIsNotBlamedOnItsLength(t *testing.T) {
+	_, err := ParseKey("k", "\u0441"+strings.Repeat("0", 31)) // a Cyrillic letter, which looks like a hex digit
+	if err == nil || !strings.Contains(err.Error(), "not a hex digit") {
+		t.Errorf("the error is %v", err)
+	}
+}
