@@ -60,6 +60,8 @@ func decode(text []byte, v any, check func() error) *Error {
 // YAML would read 026 as 22, and put 1.000 in an integer as 1.
 var wholeNumber = regexp.MustCompile(`^[-+]?(0|[1-9][0-9_]*|0x[0-9a-fA-F_]+)$`)
 
+var decimalNumber = regexp.MustCompile(`^[-+]?(0|[1-9][0-9]*)(\.[0-9]+)?$`)
+
 // addressForms says how addresses are written, since their parsers' errors name Go's functions and no remedy.
 var addressForms = map[reflect.Type]string{
 	reflect.TypeFor[netip.Addr]():     "an IP address alone, such as 192.0.2.1",
@@ -103,6 +105,11 @@ func fits(n *yaml.Node, t reflect.Type, name string) *Error {
 			return errorAt(n.Line, "%s: %.40q is not a whole number; write digits only, with no leading zero", name, n.Value)
 		}
 		n.Tag, n.Style = "!!int", 0 // also if it is quoted
+	case value.Elem().CanFloat() && n.ShortTag() == "!!str":
+		if !decimalNumber.MatchString(n.Value) {
+			return errorAt(n.Line, "%s: %.40q is not a number such as 12.5", name, n.Value)
+		}
+		n.Tag, n.Style = "!!float", 0 // it was quoted
 	case value.Elem().CanFloat() && n.ShortTag() == "!!int":
 		if !wholeNumber.MatchString(n.Value) {
 			return errorAt(n.Line, "%s: write %.40q with no leading zero", name, n.Value)

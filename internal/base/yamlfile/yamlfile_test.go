@@ -56,12 +56,18 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		At    netip.AddrPort `yaml:"at"`
 		Range *netip.Prefix  `yaml:"range"`
 		On    bool           `yaml:"enabled"`
+		Angle float64        `yaml:"angle"`
 	}
 	for text, want := range map[string]string{
 		"hosts: [192.0.2.1]\nat: 192.0.2.1:5\nrange: 10.0.0.0/8\nenabled: yes": "",
 
 		"hosts: [pcscf.example.org]":    `f:1: an item of hosts: "pcscf.example.org" is not an IP address alone`,
 		"enabled: true\nat: 192.0.2.1":  `f:2: at: "192.0.2.1" is not an IP address and a port`,
+		`angle: "25"`:                   "",
+		`angle: "12.5"`:                 "",
+		`angle: "025"`:                  `f:1: angle: "025" is not a number`,
+		"angle: 12,5":                   `f:1: angle: "12,5" is not a number`,
+		`angle: ""`:                     `f:1: angle: "" is not a number`,
 		"range: 10.0.0.0":               `f:1: range: "10.0.0.0" is not a prefix`,
 		"range: [10.0.0.0/8]":           "f:1: range must be a single value",
 		`enabled: "true"`:               "f:1: enabled must be true or false",
