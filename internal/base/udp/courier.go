@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/base/mono"
 )
@@ -21,8 +22,9 @@ type Courier struct {
 	conn   *Conn
 	bell   chan struct{}
 
-	queueing     sync.Mutex // guards these two. It is taken after sending.
+	queueing     sync.Mutex // guards these three. It is taken after sending.
 	queue, spare []*load
+	departures   Departures
 
 	sending sync.Mutex // guards the rest, and the sockets' batches
 	first   Outbox     // a view of outbox, with the same memory and batch
@@ -31,12 +33,13 @@ type Courier struct {
 
 // load is one turn's.
 type load struct {
-	turn   uint64
-	bytes  []byte // the outbox's,
-	upTo   uint32 // and the end of its entries
-	held   held
-	readAt mono.Time
-	then   func()
+	turn    uint64
+	bytes   []byte // the outbox's,
+	upTo    uint32 // and the end of its entries
+	held    held
+	readAt  mono.Time
+	takenAt mono.Time
+	then    func()
 }
 
 // NewCourier starts a Courier. Close it before the sockets.
@@ -65,6 +68,7 @@ func (k *Courier) Take(turn uint64, then func()) {
 		l = new(load)
 	}
 	l.turn, l.bytes, l.upTo, l.readAt, l.then = turn, k.outbox.bytes, k.outbox.head.end, k.outbox.in.readAt, then
+	l.takenAt = mono.Now()
 	l.held, k.conn.held = k.conn.held, l.held
 	k.queue = append(k.queue, l)
 }
@@ -121,6 +125,7 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	if w != nil {
 		w.Left(l.turn)
 	}
+	k.noteDeparture(l)
 	l.held.sendTo(&k.second)
 	if l.then != nil {
 		l.then()
@@ -129,6 +134,29 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	defer k.queueing.Unlock()
 	l.then, k.spare = nil, append(k.spare, l)
 	return true
+}
+
+// noteDeparture precedes the system call, so that a pause never makes a datagram seem to have left later than it did.
+func (k *Courier) noteDeparture(l *load) {
+	if len(l.held.parts) > 0 {
+		k.queueing.Lock()
+		defer k.queueing.Unlock()
+		k.departures.Note(l.takenAt, mono.Now())
+	}
+}
+
+// HeldFor is that of the Conn's Departures.
+func (k *Courier) HeldFor(queuedAt mono.Time) time.Duration {
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	return k.departures.HeldFor(queuedAt)
+}
+
+// Steady is that of the Conn's Departures.
+func (k *Courier) Steady() (since, until mono.Time) {
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	return k.departures.Steady()
 }
 
 func (k *Courier) next(upTo uint64) *load {

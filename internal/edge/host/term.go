@@ -37,7 +37,8 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	processors := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1) // the last sends what they have made
 	l.crew = newCrew(min(processors, records.Lanes) - 1)
 	defer l.crew.dismiss()
-	l.edge, err = edge.NewLanes(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l,
+	heldFor := func(queuedAt mono.Time) time.Duration { return l.courier.HeldFor(queuedAt) }
+	l.edge, err = edge.NewLanes(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight, HeldFor: heldFor}, p.core, l,
 		edge.LanesConfig{Crew: l.crew, Processors: processors, UEsPerLane: uesPerLane})
 	if err != nil {
 		return err

@@ -129,6 +129,9 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 	news := false
 	for b := range slices.Chunk(value, entrySize) {
 		e := readEntry(b)
+		if m.heldFor != nil {
+			e.heldHere = m.heldFor(e.stamp.time(now).Add(-stampUnit + 1)) // the start of its moment
+		}
 		if e.spilled {
 			p.table.gate.warnedAt = now
 		}
@@ -142,7 +145,11 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 		if p.streams != nil && e.route == int(p.table.primary.slot) {
 			waited := now.Sub(m.arrivedAt) // for this node, which sending less would not shorten
 			p.streams.noteUnread(waited+e.held, p.table.primary)
-			p.streams.sample(now, max(p.table.primary.lastSample-waited, 1))
+			trip := p.table.primary.lastSample - waited - e.heldHere
+			if m.chart.topology.CoreOfEdge(p.id) != 0 {
+				trip = p.streams.withoutWayBack(trip, e.oneWay(reported))
+			}
+			p.streams.sample(now, max(trip, 1))
 		}
 	}
 	if news {

@@ -72,6 +72,8 @@ type Config struct {
 	// Asymmetric is nil in a real node. The simulation gives a cheap stand-in, as handshakes would be half its cost.
 	Asymmetric Asymmetric
 	Flight     *flightrec.Recorder // may be nil
+	// HeldFor is nil unless datagrams wait to leave after their Flush, as an edge's do for its mirror. See udp.Departures.
+	HeldFor func(queuedAt mono.Time) time.Duration
 }
 
 // Handler receives what peers send. It may call any method of the Mesh but Receive and Flush.
@@ -95,6 +97,7 @@ type Mesh struct {
 	handler     Handler
 	recorder    *flightrec.Recorder
 	recorded    selfState
+	heldFor     func(mono.Time) time.Duration // or nil
 
 	shards [][]*shard // by core and index; nil for those not talked to
 	sought []*shard   // those that are being searched for
@@ -157,6 +160,7 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 		chart:       &chart{self: cfg.Credentials.Node},
 		handler:     h,
 		recorder:    cfg.Flight,
+		heldFor:     cfg.HeldFor,
 		promised:    mono.Never,
 		handshakes:  bucket{burst: handshakeBurst, perSecond: handshakesPerSecond},
 	}

@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
@@ -27,7 +28,7 @@ const (
 	tick     = ms // a node takes at most one turn in this time
 )
 
-// network is a simulated federation. Cores are numbered grounds first, then planes, then one gateway.
+// network is a simulated federation. Cores are numbered grounds first, then planes, then one gateway, and then any edges.
 type network struct {
 	t               testing.TB
 	now             mono.Time
@@ -36,6 +37,7 @@ type network struct {
 	topology        *federation.Topology
 	authority       *pki.Authority
 	grounds, planes []session.CoreID
+	edges           []session.CoreID
 	gateway         session.NodeID
 	nodes           map[session.NodeID]*node
 	at              map[netip.AddrPort]session.NodeID
@@ -107,13 +109,15 @@ type node struct {
 	priority                     []arrival
 	turnAt                       mono.Time
 	took                         time.Duration // by this turn, to send
+	gateShutUntil                mono.Time     // its turns leave no sooner
+	departures                   udp.Departures
 	lastTurn                     mono.Time
 	turns                        int
 	onFrame                      func(from session.NodeID, frame []byte)
 	onMessage                    func(from session.NodeID, msg []byte)
 }
 
-func testTopology(t testing.TB, grounds, planes int) *federation.Topology {
+func testTopology(t testing.TB, grounds, planes int, edgesBehind ...session.CoreID) *federation.Topology {
 	f := federation.File{Format: federation.Format, Level: level.Newest, MCC: "001", MNC: "01", Lease: time.Minute, HomePublicKey: strings.Repeat("00", 32)}
 	for i := range grounds + planes + 1 {
 		c := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprint("core-", i+1), Kind: federation.Plane, Shards: make([]federation.Shard, 1)}
@@ -127,6 +131,9 @@ func testTopology(t testing.TB, grounds, planes int) *federation.Topology {
 			c.Kind, c.Shards[0].Nodes = federation.Gateway, c.Shards[0].Nodes[:1]
 		}
 		f.Cores = append(f.Cores, c)
+	}
+	for i, core := range edgesBehind {
+		federationtest.AddEdge(&f, core, uint32(i+1))
 	}
 	return must(federation.New(f))(t)
 }
@@ -143,12 +150,12 @@ func must[T any](v T, err error) func(testing.TB) T {
 
 var deal = flag.Uint64("deal", 0, "plays every test under other seeds")
 
-func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
+func newNetwork(t testing.TB, seed uint64, grounds, planes int, edgesBehind ...session.CoreID) *network {
 	n := &network{
 		t:        t,
 		rand:     rand.New(rand.NewPCG(seed, 1+*deal)),
 		entropy:  rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
-		topology: testTopology(t, grounds, planes),
+		topology: testTopology(t, grounds, planes, edgesBehind...),
 		nodes:    map[session.NodeID]*node{},
 		at:       map[netip.AddrPort]session.NodeID{},
 		links:    map[[2]session.CoreID]*simLink{},
@@ -164,6 +171,8 @@ func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
 			n.grounds = append(n.grounds, c.ID)
 		case federation.Plane:
 			n.planes = append(n.planes, c.ID)
+		case federation.Edge:
+			n.edges = append(n.edges, c.ID)
 		default:
 			n.gateway = c.ID.Shard(0).Node(0)
 		}
@@ -294,7 +303,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if n.intercept != nil && n.intercept(to, data) || n.drop != nil && n.drop(from, to) {
 		return
 	}
-	k, due := n.link(from.Core(), to.Core()), max(n.now, s.hostStalledUntil)
+	k, due := n.link(from.Core(), to.Core()), max(n.now, s.hostStalledUntil, s.gateShutUntil)
 	k.bytes += len(data)
 	favoured := k.favours && udp.MarkOf(data) != udp.MarkNone
 	if slices.Contains(k.dropsMarks, udp.MarkOf(data)) || k.policer != nil && k.policer.tokens(n.now) < len(data) {
@@ -307,7 +316,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		return
 	}
 	if k.bitsPerS > 0 {
-		k.busyUntil = max(k.busyUntil, n.now).Add(time.Duration(8*(len(data)+28)) * time.Second / time.Duration(k.bitsPerS))
+		k.busyUntil = max(k.busyUntil, n.now, s.gateShutUntil).Add(time.Duration(8*(len(data)+28)) * time.Second / time.Duration(k.bitsPerS))
 		due = k.busyUntil
 	}
 	pair := [3]session.NodeID{from, to}
@@ -341,7 +350,7 @@ func (h simHandler) Message(_ mono.Time, from session.NodeID, msg []byte) {
 }
 
 func (d *node) start(ready bool) {
-	d.Mesh = must(New(Config{Topology: d.net.topology, Credentials: d.credentials, Rand: d.net.entropy}, simSocket{d}, simHandler{d}))(d.net.t)
+	d.Mesh = must(New(Config{Topology: d.net.topology, Credentials: d.credentials, Rand: d.net.entropy, HeldFor: d.departures.HeldFor}, simSocket{d}, simHandler{d}))(d.net.t)
 	d.SetReady(ready)
 	d.wakeAt(d.net.now)
 }
@@ -404,6 +413,9 @@ func (d *node) wakeAt(at mono.Time) {
 		d.turns++
 		if d.took = 0; n.slowTurn > 0 && n.rand.IntN(20) == 0 {
 			d.took = n.slowTurn
+		}
+		if d.gateShutUntil != 0 {
+			d.departures.Note(n.now, max(n.now, d.gateShutUntil))
 		}
 		inbox, priority := d.inbox, d.priority
 		d.inbox, d.priority = nil, nil

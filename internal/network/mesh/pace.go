@@ -57,8 +57,9 @@ type pacer struct {
 	refilledAt    mono.Time
 	held          [lanes]bool // it has had to wait for credit since then
 
-	base, nextBase time.Duration // the least round trip, and the least since baseAt
-	baseAt         mono.Time
+	base, nextBase     time.Duration // the least round trip, and the least since baseAt
+	baseAt             mono.Time
+	wayOut, nextWayOut time.Duration // likewise for the delay to an edge, by the two clocks
 
 	bulkTrip time.Duration // the latest that an ack of Bulk has shown, at the least
 	bulkAt   mono.Time
@@ -81,13 +82,14 @@ func newPacer(near bool) pacer {
 		floor = nearWindow
 	}
 	return pacer{
-		window: max(firstWindow, floor), floor: floor, base: unmeasured, nextBase: unmeasured, least: unmeasured,
+		window: max(firstWindow, floor), floor: floor, base: unmeasured, nextBase: unmeasured, least: unmeasured, wayOut: unmeasured, nextWayOut: unmeasured,
 		cutAt: neverCut, random: losses{1, 32},
 	}
 }
 
 func (p *pacer) forgetBase() {
 	p.base, p.nextBase, p.least = unmeasured, unmeasured, unmeasured
+	p.wayOut, p.nextWayOut = unmeasured, unmeasured
 	p.window = min(p.window, max(rushWindow, p.floor))
 }
 
@@ -116,6 +118,14 @@ func (p *pacer) timeBulk(now mono.Time, roundTrip time.Duration) {
 	p.bulkTrip, p.bulkAt = roundTrip, now
 }
 
+// withoutWayBack returns a round trip to an edge with no more of a queue than the way out shows. An edge's reports wait for its
+// mirror after they are sealed, and for long on a busy machine. To send it less would not shorten that.
+func (p *pacer) withoutWayBack(roundTrip time.Duration, oneWay stamp) time.Duration {
+	out := oneWay.sub(0)
+	p.wayOut, p.nextWayOut = min(p.wayOut, out), min(p.nextWayOut, out)
+	return min(roundTrip, min(p.base, roundTrip)+out-p.wayOut)
+}
+
 // sample takes a round trip time.
 func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
 	if within(now, p.bulkAt, reportFor) {
@@ -123,6 +133,7 @@ func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
 	}
 	if now.Sub(p.baseAt) > baseLife {
 		p.base, p.nextBase, p.baseAt = p.nextBase, unmeasured, now
+		p.wayOut, p.nextWayOut = p.nextWayOut, unmeasured
 	}
 	p.base, p.nextBase, p.least = min(p.base, roundTrip), min(p.nextBase, roundTrip), min(p.least, roundTrip)
 	if step := now.Sub(p.stepAt); step >= max(p.base/8, minStep) {
@@ -197,6 +208,8 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 		// With one burst for each turn, a loop that is short of processor time would slow its shard's log the most when it has the most to save.
 		if p.held[lane] && p.floor == nearWindow && max(elapsed, p.unread) > stallSlack {
 			burst = max(burst, earned)
+		} else if p.held[lane] && Lane(lane) == Urgent { // and its handovers. A longer burst could be a queue in front of calls.
+			burst = max(burst, min(earned, int(rate*queueTarget.Seconds())))
 		}
 		p.bytesPerS[lane], p.held[lane] = int(rate), false
 		p.credit[lane] = min(p.credit[lane]+earned, burst)

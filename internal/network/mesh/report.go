@@ -35,7 +35,11 @@ type entry struct {
 	stamp            stamp         // of the latest datagram to arrive
 	held             time.Duration // from its arrival to the report
 	number, count    uint16        // its number, and how many have arrived in all
+	heldHere         time.Duration // from its stamp until it left, which is on no link. It is not sent.
 }
+
+// oneWay returns a sample for a delayMeter, given the stamp of the report.
+func (e entry) oneWay(reported stamp) stamp { return reported.add(-e.held-e.heldHere) - e.stamp }
 
 func readEntry(b []byte) entry {
 	return entry{

@@ -123,9 +123,8 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 		r.loss.forget()
 		r.leastSample = 0
 	}
-	oneWay := reported.add(-e.held) - e.stamp
 	r.time(now, max(now.Sub(left)-e.held, 1))
-	t.measure(now, r, oneWay, missing > 0)
+	t.measure(now, r, e.oneWay(reported), missing > 0)
 	// The round trip leaves out a datagram's wait for the peer's loop, so a peer stays silent for as long as it is behind.
 	// Calls are better off with another replica then, but a shard's log has no other way to a sibling.
 	var excused time.Duration

@@ -1,0 +1,81 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+)
+
+// edgePair returns the edges of two planes, 15 ms apart.
+func edgePair(t *testing.T) (n *network, a, b *node) {
+	n = newNetwork(t, 1, 1, 2, 2, 3)
+	a, b = n.node(n.edges[0], 0), n.node(n.edges[1], 0)
+	for _, way := range [][2]*node{{a, b}, {b, a}} {
+		n.link(way[0].id.Core(), way[1].id.Core()).extra = 15*ms - n.delay(way[0].id, way[1].id)
+	}
+	a.warm(b.id.Core())
+	n.run(time.Second)
+	return n, a, b
+}
+
+// shutGate has an edge's turns wait for a mirror that runs only now and then.
+func shutGate(d *node) {
+	n := d.net
+	n.every(ms, func() {
+		if n.now > d.gateShutUntil.Add(2*ms) {
+			d.gateShutUntil = n.now.Add(10*ms + time.Duration(n.rand.Int64N(int64(20*ms))))
+		}
+	})
+}
+
+// urgentRate keeps messages waiting at a, and returns how many MB/s reach b once those have set out.
+func urgentRate(n *network, a, b *node) float64 {
+	const size, span = 1000, 2 * time.Second
+	got := collect(b)
+	n.every(ms, func() {
+		for a.Unsent(b.id, Urgent) < 500 {
+			a.send(b, Urgent, numbered(0, size))
+		}
+	})
+	n.run(span)
+	before := len(*got)
+	n.run(span)
+	return float64((len(*got)-before)*size) / 1e6 / span.Seconds()
+}
+
+// Fault 2790. A footprint's storm takes about 7 MB/s.
+func TestEdgesOnBusyMachinesStillPassAStormsMessages(t *testing.T) {
+	for name, trouble := range map[string]func(n *network, a *node){
+		"the sender's turns wait for its mirror": func(_ *network, a *node) { shutGate(a) },
+		"the sender's turns are long": func(n *network, a *node) {
+			n.every(12*ms, func() { a.hostStalledUntil = n.now.Add(12*ms - ms/2) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, a, b := edgePair(t)
+			link := n.link(a.id.Core(), b.id.Core())
+			link.bitsPerS, link.queue = 200e6, 100*ms
+			trouble(n, a)
+			rate := urgentRate(n, a, b)
+			if t.Logf("%.1f MB/s", rate); rate < 7 {
+				t.Error("that is too little")
+			}
+		})
+	}
+}
+
+func TestEdgesWhoseTurnsWaitStillYieldToARealQueue(t *testing.T) {
+	n, a, b := edgePair(t)
+	link := n.link(a.id.Core(), b.id.Core())
+	link.bitsPerS, link.queue = 20e6, time.Second
+	shutGate(a)
+	shutGate(b)
+	var longest time.Duration
+	n.after(time.Second, func() {
+		n.every(ms, func() { longest = max(longest, link.busyUntil.Sub(max(n.now, a.gateShutUntil))) })
+	})
+	rate := urgentRate(n, a, b)
+	if t.Logf("%.1f MB/s, and a queue of up to %v", rate, longest); rate < 1 || longest > 100*ms {
+		t.Error("it does not keep to the link's rate")
+	}
+}
