@@ -302,6 +302,13 @@ func (s *Lanes) ReadUpTo(now mono.Time, batch []udp.Datagram) {
 	}
 }
 
+// LeftSteadily is a Proxy's.
+func (s *Lanes) LeftSteadily(since, until mono.Time) {
+	for _, l := range s.lanes {
+		l.proxy.LeftSteadily(since, until)
+	}
+}
+
 // Waking is an Edge's.
 func (s *Lanes) Waking() (count int) {
 	for _, l := range s.lanes {

@@ -32,16 +32,17 @@ const (
 // Invariant: only a Welcome that returns the monitor's own token, a beacon with that Welcome's cookie, or an authentic record
 // changes it. So a sender that is not on the path to a replica cannot make that seem alive.
 type monitor struct {
-	link        monitorLink
-	flight      *flight.Recorder // may be nil
-	secret      uint64           // added to the time in each token
-	shards      table.Table[session.ShardID, *shardView]
-	lastShard   session.ShardID
-	lastView    *shardView // of lastShard
-	loads       table.Table[session.NodeID, load]
-	loadedUntil mono.Time // no node's level holds beyond this
-	heartbeat   heartbeat
-	waited      time.Duration // the datagram that is being read, in its socket: see Beam.ReceiveAfter
+	link                 monitorLink
+	flight               *flight.Recorder // may be nil
+	secret               uint64           // added to the time in each token
+	shards               table.Table[session.ShardID, *shardView]
+	lastShard            session.ShardID
+	lastView             *shardView // of lastShard
+	loads                table.Table[session.NodeID, load]
+	loadedUntil          mono.Time // no node's level holds beyond this
+	heartbeat            heartbeat
+	waited               time.Duration // the datagram that is being read, in its socket: see Beam.ReceiveAfter
+	leftSince, leftUntil mono.Time     // see Beam.LeftSteadily
 }
 
 // monitorLink is all that a monitor needs of its Beam.
@@ -161,8 +162,9 @@ func (mon *monitor) takeBeacon(now mono.Time, from session.NodeID, m *radio.Beac
 		s.spokenSince = now
 	}
 	a.timeQueue(now, s, m.SentAt)
-	sentBy := now.Add(-a.trip) // it has had what was sent by then
-	s.Beacon, s.deaf = *m, min(sentBy, s.spokenAt).Sub(max(sentBy.Add(-m.Quiet), s.spokenSince)) >= beaconPatience
+	sentBy := now.Add(-mon.waited - a.trip) // it has had what was sent by then
+	unheardFrom, unheardUntil := max(sentBy.Add(-m.Quiet), s.spokenSince, mon.leftSince), min(sentBy, s.spokenAt, cmp.Or(mon.leftUntil, now))
+	s.Beacon, s.deaf = *m, unheardUntil.Sub(unheardFrom) >= beaconPatience
 	s.reroutedAt = now.Add(-m.Rerouted)
 	mon.hear(now, from, now.Add(-m.Quiet))
 	switch {

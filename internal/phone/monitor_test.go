@@ -175,3 +175,30 @@ func TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne(t *testing.T) {
 		}
 	}
 }
+
+// Fault 2791. An edge's UEs may be all that a core has, and its turns wait to leave.
+func TestACoreIsDeafOnlyToWhatHasLeft(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		leftSince, leftUntil, waited time.Duration // before the beacon is read
+		deaf                         bool
+	}{
+		"all has left in time":          {time.Second, 0, 0, true},
+		"nothing has left lately":       {time.Second, 70 * ms, 0, false},
+		"it has only just left":         {5 * ms, 0, 0, false},
+		"the beacon is from that break": {80 * ms, 0, 80 * ms, false},
+	} {
+		c, node := newCell(true), federationtest.Plane
+		for range 10 {
+			c.advance(c.now.Add(frameEvery))
+			c.monitor.speakTo(c.now, node)
+			c.monitor.takeBeacon(c.now, node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now})
+		}
+		c.LeftSteadily(c.now.Add(-test.leftSince), c.now.Add(-test.leftUntil))
+		c.monitor.noteWait(test.waited)
+		c.monitor.takeBeacon(c.now, node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now + 1, Quiet: 60 * ms})
+		if deaf := c.monitor.replica(node).deaf; deaf != test.deaf {
+			t.Errorf("%s: it takes the replica for deaf: %v", name, deaf)
+		}
+	}
+}

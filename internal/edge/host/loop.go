@@ -104,6 +104,7 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
+	l.edge.LeftSteadily(l.courier.Steady())
 	now = l.readCore(fromCore)
 	l.figures.shed += l.edge.Carry(l.readN3(now))
 	now = mono.Now()

@@ -46,6 +46,9 @@ func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
 // Pressed says that packets leave the loop too little time. Each call then keeps to one replica of the core for a few seconds.
 func (p *Proxy) Pressed(now mono.Time) { p.beam.Pressed(now) }
 
+// LeftSteadily is a Beam's.
+func (p *Proxy) LeftSteadily(since, until mono.Time) { p.beam.LeftSteadily(since, until) }
+
 // RefuseVoice has the gateway for an address hold back its voice to a UE for about 2 s.
 func (p *Proxy) RefuseVoice(now mono.Time, id UE, far session.Address) {
 	if u := p.at(now, id); u != nil && u.phase == resident && !u.frozen {
