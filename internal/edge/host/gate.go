@@ -78,6 +78,7 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, conn.Close()) }()
+	var last *pair.Member
 	for past := map[string]uint64{}; ctx.Err() == nil && err == nil; {
 		g := &gate{
 			process: p, conn: conn, store: pair.Open(p.seatMemory, p.recordMemory, p.laneMemories...), past: past,
@@ -85,12 +86,12 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 		}
 		g.member, err = pair.New(mono.Now(), pair.Config{
 			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader, Date: time.Now(),
-			Records: g.store, Seat: p.seatMemory, Out: g,
+			Records: g.store, Seat: p.seatMemory, Out: g, Last: last,
 		})
 		if err != nil {
 			return err
 		}
-		err = g.live(ctx)
+		last, err = g.member, g.live(ctx)
 		g.member.Counters(past)
 	}
 	return err

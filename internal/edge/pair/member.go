@@ -37,6 +37,9 @@ const (
 	beatEvery = 10 * time.Millisecond
 	// MirrorPatience is how long a mirror hears nothing before it claims the pairing.
 	MirrorPatience = 50 * time.Millisecond
+	// A mirror that has itself stalled for activePatience, starvedStalls times in starvedFor, waits starvedPatience. It would be no
+	// better than a member that may only have stalled too, and the two would keep taking over from each other.
+	starvedStalls, starvedFor, starvedPatience = 3, 3 * time.Second, 3 * MirrorPatience
 	// activePatience is how long the active member waits for its mirror. It is shorter, since calls hear the wait, and since going on
 	// alone costs nothing if the mirror was only late.
 	activePatience = 30 * time.Millisecond
@@ -78,6 +81,7 @@ type Config struct {
 	Records *records.Store
 	Seat    records.Memory
 	Out     udp.Sender // the member's own socket
+	Last    *Member    // the last life of this process, or nil
 }
 
 // Member is one process of a pair. One that is Over must be replaced, once its loop has stopped.
@@ -91,8 +95,9 @@ type Member struct {
 
 	seat     seat
 	resuming bool
-	over     string        // why, if it is
-	silent   time.Duration // for how long it has run without hearing what it needs of the other
+	over     string                   // why, if it is
+	silent   time.Duration            // for how long it has run without hearing what it needs of the other
+	stalls   [starvedStalls]mono.Time // when the last few of this process ended, oldest first
 	claims   bool
 	stuck    time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
 	lost     bool          // they have refused it, while it serves: see lose
@@ -118,6 +123,9 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.link = newLink(cfg, m.random.Uint64()|1)
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
 	m.active.postedAt = now
+	if cfg.Last != nil {
+		m.stalls = cfg.Last.stalls
+	}
 	return m, nil
 }
 
@@ -210,6 +218,10 @@ func (m *Member) Receive(now mono.Time, d udp.Datagram) {
 // advance counts little of a time in which this process has not run: the other may have been stopped with it.
 func (m *Member) advance(now mono.Time) {
 	ran := min(now.Sub(m.now), beatEvery+beatEvery/2)
+	if now.Sub(m.now) > beatEvery+activePatience {
+		copy(m.stalls[:], m.stalls[1:])
+		m.stalls[starvedStalls-1] = now
+	}
 	m.now, m.silent = now, m.silent+ran
 	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
 		m.stuck += ran

@@ -181,7 +181,12 @@ func (m *Member) trimDoubt(gone progress) {
 	}
 }
 
-func (m *Member) watchActive() (next mono.Time) { return m.await(MirrorPatience) }
+func (m *Member) watchActive() (next mono.Time) {
+	if m.stalls[0] != 0 && m.now.Sub(m.stalls[0]) < starvedFor {
+		return m.await(starvedPatience)
+	}
+	return m.await(MirrorPatience)
+}
 
 // release gives up a pairing for good, so that the active member needs no witness to leave it.
 func (m *Member) release() {

@@ -71,6 +71,31 @@ func TestAPairOutlivesEachFaultAtEachStepOfATurn(t *testing.T) {
 	}
 }
 
+// Fault 2792.
+func TestMembersThatBothKeepStallingDoNotTakeTurns(t *testing.T) {
+	y := settledToy(t, 3)
+	active, mirror := y.awaitPair(ms)
+	for range 3 {
+		mirror.Pause(60 * ms)
+		y.run(300 * ms)
+	}
+	for range 10 {
+		y.awaitPair(time.Second)
+		active.Pause(100 * ms)
+		y.run(200 * ms)
+		mirror.Pause(60 * ms)
+		y.run(100 * ms)
+	}
+	if n := y.lineages[0].successors; n != 0 {
+		t.Fatalf("it has been taken over %d times", n)
+	}
+	y.awaitPair(time.Second)
+	active.Die(time.Second)
+	if y.run(160 * ms); !mirror.Role().Serves() {
+		t.Errorf("after a death the mirror is %v", mirror.Role())
+	}
+}
+
 func TestAYieldLeavesNothingUnbilledAndIsNotHeard(t *testing.T) {
 	y := settledToy(t, 2)
 	for range 5 {
