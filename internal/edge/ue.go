@@ -61,10 +61,11 @@ func (x *context) Code(c *wire.Codec) {
 
 // ue is a UE that this edge serves, or that is registering or being handed over to it.
 type ue struct {
-	phone proxy.UE    // its stand-in towards the core, if hasPhone
-	conn  *connection // nil while it is idle
-	voice voiceWatch
-	turn  turn
+	phone     proxy.UE    // its stand-in towards the core, if hasPhone
+	conn      *connection // nil while it is idle
+	departure *departure  // this edge is a handover's source
+	voice     voiceWatch
+	turn      turn
 
 	granted grantWatch
 
@@ -94,8 +95,7 @@ type ue struct {
 	releaseAs    sessionRelease
 	timer        timer
 	registration *registration // until it is registered
-	departure    *departure    // this edge is a handover's source
-	arrival      *arrival      // this edge is its target; one between two of its own gNBs has both
+	arrival      *arrival      // this edge is a handover's target; one between two of its own gNBs has both
 
 	// ending is set once the core has ended its session, or it is connected and barred, until the UE has been told.
 	ending          *ending
