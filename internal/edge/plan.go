@@ -165,7 +165,7 @@ func (e *Edge) joinLine(u *ue) {
 }
 
 func (e *Edge) advanceLine(l *line, to session.NodeID) {
-	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove() && e.proxy.TakesRequests(to) || !e.proxy.Congested(e.now, to)); left-- {
+	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove() && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)); left-- {
 		u := l.ues[0]
 		l.ues[0] = nil
 		l.ues = l.ues[1:]

@@ -152,13 +152,16 @@ var starvedStories = []story{
 		for _, p := range crowd {
 			r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
 		}
-		r.wait(1900 * ms)
-		r.require(r.a.FirstProxy().TakesRequests(r.b.id), "it is given up too soon")
+		r.require(r.a.FirstProxy().TakesRequests(r.b.id, false), "UEs in no call are turned away too soon")
+		r.wait(900 * ms)
+		r.require(!r.a.FirstProxy().TakesRequests(r.b.id, false), "UEs in no call still queue in front of calls") // bug 2793
+		r.wait(second)
+		r.require(r.a.FirstProxy().TakesRequests(r.b.id, true), "it is given up too soon")
 		r.wait(200 * ms)
-		r.require(!r.a.FirstProxy().TakesRequests(r.b.id) && r.b.Waited(r.Now()) >= 2*second, "it is still asked, or does not know how late it is")
+		r.require(!r.a.FirstProxy().TakesRequests(r.b.id, true) && r.b.Waited(r.Now()) >= 2*second, "it is still asked, or does not know how late it is")
 		feed()
 		r.wait(3 * second)
-		r.require(r.a.FirstProxy().TakesRequests(r.b.id), "it is not asked again")
+		r.require(r.a.FirstProxy().TakesRequests(r.b.id, true), "it is not asked again")
 	}},
 	{"a request for a handover waits behind late packets, but only for a second", func(r *rig) { // bug 2574
 		p := r.askHeldEdge()

@@ -24,6 +24,8 @@ const (
 	probeAfter = 200 * time.Millisecond
 	// A receiver asks only once in askAgainEvery, since all the messages that were on their way, or in its inbox, show the same gap.
 	askAgainEvery = 500 * time.Millisecond
+	// Once messages have waited callsFirstAfter beyond their round trip, only calls are handed over.
+	callsFirstAfter = 500 * time.Millisecond
 	// unansweredFor is how long a message is kept. No session outlasts that at an edge which is cut off.
 	unansweredFor = session.AddressLifetime
 	// With maxUnansweredBytes kept for an edge, no handover to it begins, and nothing that a gNB forwards is passed on.
@@ -205,14 +207,18 @@ func (p *Proxy) takesMessages(edge session.NodeID) bool {
 }
 
 // TakesRequests reports whether an edge may be asked for a handover. One that is far behind would spend its time on those that have been given up.
-func (p *Proxy) TakesRequests(edge session.NodeID) bool {
+// UEs in no call are turned away sooner, so that they keep no call's handover waiting for long.
+func (p *Proxy) TakesRequests(edge session.NodeID, ofCall bool) bool {
 	n := p.neighbour(edge)
 	many := shortQueue
 	if p.lane != 0 { // each has a channel of its own
 		many /= records.Lanes
 	}
-	isFarBehind := len(n.unanswered) >= many && p.waited(n) >= preparePatience/2
-	return p.takesMessages(edge) && !isFarBehind
+	patience := preparePatience / 2
+	if !ofCall {
+		patience = min(patience, callsFirstAfter+p.mesh.Confirmations(edge).RoundTrip)
+	}
+	return p.takesMessages(edge) && (len(n.unanswered) < many || p.waited(n) < patience)
 }
 
 // tendChannels sends the acknowledgements and the probes that are due, and returns when to call it again.

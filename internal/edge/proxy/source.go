@@ -90,7 +90,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.cancel(u)
 	p.figures[handoversBegun]++
 	var state []byte
-	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.TakesRequests(target)
+	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.TakesRequests(target, p.beam.HearsVoice(now, id.index()))
 	if u.phase == resident && willHear && !p.beam.IsFleeing(now, id.index()) {
 		state = p.beam.Snapshot(now, id.index())
 	}
