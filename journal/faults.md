@@ -1060,3 +1060,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2508 | A target delivered forwarded voice under the last state's profile, though its core had offered a later one | Fixed: it then waits for its core's answer | Seed 29 of `TestEdgeSeeds` |
 | 2860 | A Diameter listener could be given its node's API's port, or TLS peers at a node that has no certificate. Both files were accepted, and could not work. | Fixed: they are refused with their line | `TestADiameterListenerMustFitItsNodesAPI` |
 | 2861 | A mistyped address, a tab or a pasted fence in a YAML file was refused in a library's words, and a key with a foreign letter for its length | Fixed | `TestARefusalNamesItsCause`, `TestAKeyOfTheRightLengthIsNotBlamedOnItsLength` |
+| 2790 | [An edge took the wait at its gate for a queue on the link, and slowed its messages to a crawl](an-edge-that-falls-behind.md) | Fixed. It was the main cause of 204's stranded UEs. | `TestEdgesOnBusyMachinesStillPassAStormsMessages`, `TestEdgesWhoseTurnsWaitStillYieldToARealQueue` |
+| 2791 | [After its own stall an edge took its core for deaf, and all its calls fled](an-edge-that-falls-behind.md) | Fixed | `TestACoreIsDeafOnlyToWhatHasLeft` |
+| 2792 | [Members that both kept stalling kept taking over from each other](an-edge-that-falls-behind.md) | Fixed | `TestMembersThatBothKeepStallingDoNotTakeTurns` |
+| 2793 | [Calls' handovers waited seconds behind those of other UEs](an-edge-that-falls-behind.md) | Fixed | `TestStarvedEdges` |
