@@ -94,6 +94,8 @@ func (mon *monitor) shard(shard session.ShardID) *shardView {
 
 func (mon *monitor) noteWait(inSocket time.Duration) { mon.waited = inSocket }
 
+func (mon *monitor) noteLeaving(since, until mono.Time) { mon.leftSince, mon.leftUntil = since, until }
+
 // known returns a shard's view, or nil if no phone has had to do with that shard.
 func (mon *monitor) known(shard session.ShardID) *shardView { return mon.shards.Get(shard) }
 

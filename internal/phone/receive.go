@@ -56,9 +56,7 @@ func (b *Beam) SetBacklog(d time.Duration) { b.backlog = d }
 
 // LeftSteadily is for a Beam whose datagrams wait to leave, as an edge's do for its mirror. It says when they last did so without a
 // break. A replica may have no other phones, and is not deaf for hearing none at other times.
-func (b *Beam) LeftSteadily(since, until mono.Time) {
-	b.monitor.leftSince, b.monitor.leftUntil = since, until
-}
+func (b *Beam) LeftSteadily(since, until mono.Time) { b.monitor.noteLeaving(since, until) }
 
 // Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.
 // It returns how many it has.
