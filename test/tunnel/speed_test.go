@@ -18,9 +18,11 @@ import (
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/signed"
 )
 
 const (
@@ -32,6 +34,7 @@ const (
 type loader struct {
 	links   leg.Links
 	mesh    *mesh.Mesh
+	gossip  *gossip.MeshPeer // a gateway carries nothing until an anchor has answered its poll
 	socket  *udp.Conn
 	gateway session.NodeID
 	class   frame.Class
@@ -57,6 +60,7 @@ func newLoader(b *testing.B, dir string, t *federation.Topology, anchor session.
 	}
 	b.Cleanup(func() { _ = l.socket.Close() })
 	l.mesh.SetReady(true)
+	l.gossip = gossip.OnMesh(l.mesh, anchor.Node(0), gossip.NewState(t), func(signed.Document) {})
 	l.links = leg.Links{Self: anchor.Node(0), Topology: t, Mesh: l.mesh}
 	for i := range session.Address(benchPhones) {
 		l.ips = append(l.ips, pathtest.UDP(t.PoolsOf(anchor)[0].First+i, pathtest.FarEnd, 5004, 5004, 88, class == frame.Voice))
@@ -64,7 +68,9 @@ func newLoader(b *testing.B, dir string, t *federation.Topology, anchor session.
 	return l
 }
 
-func (l *loader) Message(mono.Time, session.NodeID, []byte) {}
+func (l *loader) Message(now mono.Time, from session.NodeID, msg []byte) {
+	l.gossip.Takes(now, from, msg)
+}
 
 func (l *loader) Frame(_ mono.Time, _ session.NodeID, b []byte) {
 	var f frame.Frame
@@ -156,6 +162,9 @@ func BenchmarkGateway(b *testing.B) {
 			run(time.Second)
 			for b.Loop() {
 				packets, used := run(span)
+				if packets == 0 {
+					b.Fatal("no packet came back")
+				}
 				b.ReportMetric(float64(packets)/span.Seconds(), "packets/s")
 				b.ReportMetric(used.Seconds()/span.Seconds(), "processors")
 				b.ReportMetric(float64(used)/float64(packets), "ns/packet")
@@ -200,7 +209,8 @@ func startGateways(b *testing.B, class frame.Class, perS int) (loaders []*loader
 		far := newHost(b, n.dir)
 		far.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward; for f in /proc/sys/net/ipv4/conf/*/send_redirects /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $f; done")
 		far.run("ip", "route", "add", "default", "dev", "lo") // or it would not be ready
-		far.run("nft", "table ip mirror { chain back { type filter hook prerouting priority -300; ip daddr set ip saddr ip saddr set "+farEnd+"; }; }")
+		// The gateway's own probes, which have the reserved flag, must leave as they are.
+		far.run("nft", "table ip mirror { chain back { type filter hook prerouting priority -300; ip frag-off & 32768 == 0 ip daddr set ip saddr ip saddr set "+farEnd+"; }; }")
 		gateway := exec.Command("taskset", "-c", cpus[i], binary, "gateway", t.NodeName(id), "--netns", far.name, "--dir", dir)
 		if err := gateway.Start(); err != nil {
 			b.Fatal(err)
