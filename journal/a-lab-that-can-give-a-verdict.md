@@ -104,6 +104,7 @@ This was written before pilot 4. One machine now shows [nobody busy, and no tail
 | Pilot 3 | 01a34b28 | 65 | Fail | 0 of 5,000 | 47; 141 | The same, with lanes and the new handover. The pods had 6 to 8% of their time stolen, and the lab sent 18 ms late at its p99.9. |
 | Peak 1 | 01a34b28 | 65 | None | | | It was not played. Of 255 machines, 23 had 23 to 62% of their time stolen in the trial, and 8 of those were for pods. None stalled. |
 | Peak 2 | 01a34b28, with `--keep-sick` | 65 | Fail | 32,500 of 100,000 | 66; 22,479 | 284,691 UEs were stranded. It broke `single_owner` for 22 UEs, `stale_rejected` in 191 cases, `atomic_handover` in 16, and 1,573 bills. No address was doubled, and every bar took under 2 s. |
+| Pilot 4 | f67fcc4f | 65 | Fail | 0 of 5,000 | 30; 126 | Every promise held, and no UE was stranded. Beside the gap's bound it missed the storm's, with 10.65 s. See [its table](where-the-time-goes.md#the-pilot). |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.

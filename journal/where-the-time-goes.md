@@ -9,7 +9,38 @@ On many machines `bench/host.py` does both, and puts the table in the first host
 
 ## One machine
 
-ONE
+`standard-storm`, seed 6902, on 32 AMD EPYC processors, with the product as of 0db2a7e5. It dropped no call of 2,625. The gap was 28.0 ms, and 64.1 at its p99.9, and the longest storm took 8.7 s.
+In 34 s the edges took 106 processor-seconds, for a floor of 10.8; the nodes 102, for a floor of 18.9; and the lab 65. Of three runs this had the longest gaps. It was made before the two corrections under "Wrong guesses".
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | staging 2 | N2 handovers 2 | idle moves 2 | paging 2 | bills |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Units | 24747 | 75012 | 6428 | 18319 | 19608 | 75000 | 8150 | 16597 | 19614 |  |
+| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 2.3/4.5/6.0 | 1.3/1.9/11.9 | 2.0/3.3/7.7 | 6.2/8.2/8.7 | 2.2/4.1/4.6 | 6.1/8.6/10.1 | 2.2/3.1/8.4 | 6.2/8.2/8.7 | 2.1/3.7/4.1 |  |
+| **Machines done:** half/90%/last, s | 6.0/6.0/6.0 of 7 | 11.9/11.9/11.9 of 3 | 7.7/7.7/7.7 of 9 | 8.7/8.7/8.7 of 9 | 4.6/4.6/4.6 of 4 | 9.9/10.1/10.1 of 6 | 7.7/8.4/8.4 of 14 | 8.7/8.7/8.7 of 14 | 4.1/4.1/4.1 of 6 | 5.6/12.8/12.8 of 12 |
+| One request: typical/slowest 1%, ms | 649/1987 |  | 52/124 | 16/30 | 141/865 |  | 43/852 | 14/26 | 84/132 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 13/8/0/0/78 | 16/7/0/0/77 | 19/8/0/0/73 | 19/8/0/0/73 | 16/6/0/0/78 | 18/8/0/0/74 | 20/9/0/0/71 | 20/9/0/0/71 | 16/7/0/0/77 | 2/2/0/0/96 |
+| Edges, processors: computing/kernel/disk/queued | 1.2/0.6/0.0/0.6 | 2.2/0.7/0.0/1.2 | 2.6/0.9/0.0/1.4 | 2.6/0.9/0.0/1.3 | 2.3/0.7/0.0/1.1 | 2.5/0.8/0.0/1.3 | 2.8/1.0/0.0/1.5 | 2.7/1.0/0.0/1.5 | 2.1/0.8/0.0/1.1 | 0.2/0.2/0.0/0.1 |
+| Nodes, likewise | 1.9/1.5/0.3/2.5 | 1.9/1.0/0.2/1.7 | 2.2/1.2/0.3/2.1 | 2.2/1.2/0.2/2.1 | 1.5/0.7/0.1/1.4 | 2.1/1.1/0.2/2.0 | 2.5/1.4/0.2/2.2 | 2.5/1.3/0.2/2.2 | 1.6/0.9/0.1/1.4 | 0.6/0.3/0.0/0.4 |
+| The lab and its gateways, likewise | 1.5/0.6/0.0/0.7 | 1.4/0.6/0.0/0.8 | 1.5/0.7/0.0/0.9 | 1.5/0.7/0.0/0.9 | 1.8/0.6/0.0/0.8 | 1.4/0.7/0.0/0.8 | 1.5/0.8/0.0/0.9 | 1.5/0.7/0.0/0.9 | 1.8/0.6/0.0/0.8 | 0.2/0.1/0.0/0.1 |
+| Busiest edge, %: processor/its top thread/asleep | 109/36/32 | 119/27/16 | 187/30/9 | 187/30/8 | 202/32/0 | 183/30/7 | 151/31/2 | 151/31/2 | 156/31/0 | 9/5/92 |
+| Busiest node, likewise | 39/14/39 | 28/17/68 | 44/27/52 | 44/27/58 | 34/22/67 | 43/27/61 | 35/16/68 | 35/16/69 | 29/20/47 | 12/4/87 |
+| **The last,** and why | no tail: 19% queued | no tail: kill, 32% queued | no tail: 27% queued | no tail: 28% queued | no tail: 20% queued | no tail: 47% queued | no tail: cut, 26% queued | no tail: cut, 26% queued | no tail: 23% queued | plane-3.0.1: 30% queued |
+
+| Handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 28.0 | 56.2 | 64.6 |
+| Downlink: last frame until the UE leaves | 4.6 | 8.7 | 11.7 |
+| Retune | 16.3 | 19.7 | 16.7 |
+| Retuned until the target commits | 9.9 | 21.8 | 17.3 |
+| Downlink: commit until the first frame | 5.8 | 16.7 | 8.7 |
+| Uplink: the frames' phase, and a longer path | 2.5 | 7.7 | 16.1 |
+| A silence at another time, or an unfinished move | 8.9 | 1.5 | 14.1 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 27% | 24% | 50% |
+| Between two UEs | 14% | 44% | 100% |
+| To a ground core | 13% | 18% | 17% |
+| As a fault struck | 24% | 0% | 0% |
 
 ### What it shows
 
@@ -40,7 +71,48 @@ The median is 21 to 34 ms, by the run. In the slower runs a fifth of the typical
 
 ## Many machines
 
-MANY
+### The pilot
+
+At f67fcc4f.
+
+standard-pilot.yaml, seed 65, hosts: 19, processors: 77. Verdict: fail. Calls dropped: 0 of 5000. Gap: 30.2 ms, and 126.3 at its p99.9. Longest storm: 10.7 s.
+Processor-seconds in 30 s: edges 150, for a floor of 21.5; nodes 145, for a floor of 29.3; the lab 118.
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | bills |
+|---|---|---|---|---|---|---|
+| Begins at, s | -5.7 | -1.0 | 14.0 | 14.0 | 24.0 | 30.0 |
+| Units | 49950 | 150000 | 13061 | 36889 | 39524 |  |
+| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 1.4/2.4/3.1 | 4.9/7.7/9.0 | 2.1/5.4/8.9 | 8.1/9.7/10.7 | 2.1/3.8/4.2 |  |
+| **Machines done:** half/90%/last, s | 3.1/3.1/3.1 of 9 | 8.8/9.0/9.0 of 6 | 8.8/8.9/8.9 of 9 | 10.3/10.7/10.7 of 9 | 4.1/4.2/4.2 of 3 | 7.0/14.2/14.3 of 15 |
+| One request: typical/slowest 1%, ms | 456/976 |  | 50/856 | 20/69 | 88/209 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 29/24/0/6/41 | 23/20/0/7/50 | 31/22/0/7/40 | 30/22/0/7/41 | 34/23/0/3/40 | 4/4/0/1/92 |
+| Other hosts, likewise | 8/14/6/5/67 | 8/17/1/5/69 | 11/20/1/5/63 | 10/20/1/5/63 | 9/18/1/6/68 | 2/4/0/1/92 |
+| Edges, processors: computing/kernel/disk/queued | 3.5/3.1/0.4/4.0 | 2.9/1.3/0.1/1.4 | 4.5/1.7/0.0/3.8 | 4.4/1.7/0.0/3.7 | 4.5/1.4/0.1/3.9 | 0.5/0.3/0.0/0.0 |
+| Nodes, likewise | 3.6/2.1/5.7/2.0 | 2.8/1.5/0.5/1.2 | 4.0/2.0/1.4/1.9 | 3.9/1.9/1.3/1.8 | 3.0/1.5/0.7/1.1 | 1.1/0.6/0.2/0.1 |
+| The lab and its gateways, likewise | 3.8/1.9/0.4/4.3 | 2.7/1.4/0.0/1.6 | 3.0/1.4/0.0/3.4 | 3.0/1.4/0.0/3.3 | 3.6/1.6/0.0/3.9 | 0.5/0.3/0.0/0.1 |
+| Busiest edge, %: processor/its top thread/asleep | 118/32/9 | 79/22/27 | 104/25/2 | 106/26/2 | 107/26/0 | 13/7/81 |
+| Busiest node, likewise | 92/35/11 | 55/40/55 | 73/49/34 | 71/48/37 | 56/42/37 | 21/8/82 |
+| **The last,** and why | no tail: waiting | no tail: waiting | no tail: kill | no tail: kill | no tail: waiting | node14: waiting |
+| The last tenth, and why | of 1: 1 waiting | of 1: 1 waiting | of 1: 1 kill | of 1: 1 kill | of 1: 1 waiting | of 2: 1 stolen, 1 waiting |
+
+| 5245 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 30.3 | 100.5 | 134.5 |
+| Downlink: last frame until the UE leaves | 1.6 | 18.5 | 28.3 |
+| Retune | 9.4 | 20.4 | 20.3 |
+| Retuned until the target commits | 5.4 | 55.7 | 55.6 |
+| Downlink: commit until the first frame | 3.6 | 22.5 | 50.3 |
+| Uplink: the frames' phase, and a longer path | 3.5 | 3.5 | 0.0 |
+| A silence at another time, or an unfinished move | 26.8 | 0.0 | 0.0 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 35% | 8% | 0% |
+| Between two UEs | 12% | 11% | 33% |
+| To a ground core | 0% | 0% | 0% |
+| As a fault struck | 13% | 0% | 0% |
+| Stolen from its host just then | 17% | 11% | 4% |
+
+Here too no machine is late, and the pods are 40% idle. But the idle moves fell 2 s behind their schedule, and so missed the window. In the slowest gaps the commit takes 56 ms, against 13 to 22 on one machine.
 
 ## How it is counted
 
