@@ -86,7 +86,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	ready := &readyNote{notAdmitted: c.notAdmitted, container: m.Container}
 	for n := range taken.All() {
 		e.setDownlink(c, n, found[n].Downlink, found[n].Flows)
-		if f := e.takeForwarding(c, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
+		if f := e.takeForwarding(c, n, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
 			ready.forwarding = append(ready.forwarding, n2.SessionForwarding{ID: found[n].ID, Forwarding: f})
 		}
 	}
@@ -146,6 +146,7 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	c, crossed := u.arrival.conn, u.arrival.crossed
 	u.arrival = nil
 	e.stop(&c.timer)
+	e.endInflowIn(c, forwardedWithin)
 	u.security.hopped()
 	if u.departure != nil {
 		e.counters[HandoversWithin]++

@@ -46,6 +46,7 @@ type connection struct {
 	handedOver bool        // its UE has reached a handover's target
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
+	inflow     *inflow     // there, while some may come
 
 	touched bool // its record may have changed
 	closed  bool
@@ -203,6 +204,7 @@ func (e *Edge) closed(c *connection) {
 	e.pathSwitcher.releaseAtSource(c)
 	e.part(c)
 	e.closeRelay(c)
+	e.endInflow(c)
 	if c.handedOver {
 		e.after(&c.timer, lateUplinkWait, func() { e.closeTunnels(c, session.AllNetworks) })
 	} else {

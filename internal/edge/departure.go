@@ -40,6 +40,7 @@ type departure struct {
 	commanded bool       // the UE has been told to go
 	paused    bool       // see commandPause
 	unseen    bool       // it had its command before a takeover, and may have left in that: see unseenFor
+	lingers   bool       // it is in Edge.leavers
 	frozen    bool       // it has left. From here its downlink is the target's.
 }
 
@@ -138,6 +139,7 @@ func (e *Edge) awaitMove(u *ue) {
 			e.steer(u)
 		})
 	default:
+		e.leavers.add(u)
 		e.after(&u.timer, leaveWait, func() { e.neverArrived(u) })
 	}
 }
@@ -153,7 +155,9 @@ func (e *Edge) seen(u *ue) {
 }
 
 // holdsDownlink reports whether a UE may be between two gNBs. d may be nil.
-func (d *departure) holdsDownlink() bool { return d != nil && (d.paused || d.unseen || d.frozen) }
+func (e *Edge) holdsDownlink(d *departure) bool {
+	return d != nil && (d.paused || d.unseen || d.frozen || d.lingers && e.leavers.deaf)
+}
 
 // freeze stops serving a UE that has been told to go, once it has left.
 func (e *Edge) freeze(u *ue) {

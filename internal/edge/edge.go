@@ -76,6 +76,7 @@ type Edge struct {
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
 	byDownlink   map[n2.Tunnel]*connection
+	byForwarding map[n2.Tunnel]*connection // those that have been sent forwarded packets
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
 	bySubscriber map[session.IMSI]*ue // see successors.go
@@ -95,6 +96,7 @@ type Edge struct {
 	budget       budget
 	plan         plan
 	callers      map[session.Address]*ue // those that are in a call
+	leavers      leavers
 	timers       timers
 	promptTimers timers
 	n3Waited     time.Duration // the latest datagram that was read there
@@ -142,6 +144,7 @@ func blank(cfg mesh.Config, out Output) *Edge {
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
+		byForwarding: map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
 		missedAt:     map[session.NodeID]mono.Time{},
 		dormants:     map[session.ID]*dormant{},

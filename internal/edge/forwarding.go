@@ -32,11 +32,11 @@ type relayed struct {
 	network     session.Network // if so
 }
 
-// drainWait is the longest that a source gNB is left to forward, once its UE has reached the target.
+// drainWait is how long a source gNB is left to forward, once its UE has reached the target.
 const drainWait = 500 * time.Millisecond
 
 // takeForwarding notes the forwarding tunnels that a target gNB offers, and returns those that end at its listed address.
-func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Forwarding) {
+func (e *Edge) takeForwarding(c *connection, n session.Network, offered n2.Forwarding) (taken n2.Forwarding) {
 	take := func(t n2.Tunnel) bool {
 		if t.Addr != c.gnb.tunnel.Addr() {
 			return false
@@ -46,6 +46,7 @@ func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Fo
 	}
 	if take(offered.Tunnel) {
 		taken.Tunnel, taken.Flows = offered.Tunnel, offered.Flows
+		c.awaitForwarded(n, offered.Tunnel)
 	}
 	for _, d := range offered.DRBs {
 		if take(d.Tunnel) {
@@ -129,28 +130,6 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	}
 }
 
-func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
-	if c == nil || !slices.ContainsFunc(c.forwards, func(t n2.Tunnel) bool { return t.TEID == note.teid }) {
-		return
-	}
-	if _, ok := gtpu.Parse(note.datagram); ok {
-		e.counters[ForwardedPackets]++
-		e.sendN3(c.gnb.tunnel, gtpu.AppendRelayed(e.datagram[:0], uint32(note.teid), note.datagram))
-	}
-}
-
-func (e *Edge) deliverMissed(c *connection, note *missedNote) {
-	if c == nil || !c.tunnels.active().Has(note.network) {
-		return
-	}
-	t, flow := &c.tunnels[note.network], n2.DataFlow
-	if t.flows.Has(n2.VoiceFlow) {
-		flow = n2.VoiceFlow
-	}
-	e.counters[ForwardedPackets]++
-	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(t.downlink.TEID), uint8(flow), note.packet))
-}
-
 // drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at
 // HandoverCommand, since a gNB may drop whatever follows one, and until now the handover could be cancelled.
 func (e *Edge) drain(c *connection) {
@@ -164,8 +143,25 @@ func (e *Edge) drain(c *connection) {
 	e.awaitDrain(c)
 }
 
+// awaitDrain gives up on a gNB's end markers. What that has forwarded may still wait in either one's socket, and has been billed.
+// So the edge first asks it once more, and reads N3 as far as the answer.
 func (e *Edge) awaitDrain(c *connection) {
-	e.after(&c.timer, drainWait, func() { e.release(c, n2.SuccessfulHandover) })
+	e.after(&c.timer, drainWait, func() {
+		if c.relay == nil || len(c.relay.tunnels) == 0 {
+			e.release(c, n2.SuccessfulHandover)
+			return
+		}
+		e.usePath(c.gnb)
+		e.releaseAfterRound(c, c.gnb.path.usedIn)
+	})
+}
+
+func (e *Edge) releaseAfterRound(c *connection, round uint64) {
+	if p := &c.gnb.path; p.Answers && !p.down && p.Settled < round {
+		e.after(&c.timer, proveAfter, func() { e.releaseAfterRound(c, round) })
+	} else {
+		e.release(c, n2.SuccessfulHandover)
+	}
 }
 
 // markEnd says that a connection's downlink tunnels have carried their last packets (TS 29.281 7.3.2).

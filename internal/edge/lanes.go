@@ -67,6 +67,7 @@ type Lanes struct {
 	patience       time.Duration // of the packets that wait
 	room           int           // for openings, in the next Flush
 	holdsRequests  bool
+	heardN2        mono.Time
 	handoversUntil mono.Time // see LeastTurn
 	inUse          int       // how many lanes had UEs in the last Flush
 }
@@ -194,6 +195,7 @@ func (s *Lanes) carry(now mono.Time) {
 
 func (l *lane) carry(now mono.Time, patience time.Duration) {
 	l.dueAt, l.unkept = 0, true
+	l.mindLeavers(now)
 	for _, a := range l.arrivals {
 		l.proxy.Take(now, a)
 	}
@@ -240,7 +242,8 @@ func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
 }
 
 func (l *lane) signal(now mono.Time, room int) {
-	if l.takeSignals(now); room != noOpenings {
+	l.takeSignals(now)
+	if l.mindLeavers(now); room != noOpenings {
 		l.TakeOpenings(now, room)
 	}
 	l.dueAt, l.unkept = max(l.Flush(now), 1), true

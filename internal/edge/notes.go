@@ -195,6 +195,6 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 	case *forwardedNote:
 		e.deliverForwarded(u.target(), note)
 	case *missedNote:
-		e.deliverMissed(u.target(), note)
+		e.deliverAsNew(u.target(), note.network, n2.VoiceFlow, note.packet)
 	}
 }

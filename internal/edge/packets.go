@@ -156,7 +156,7 @@ func (e *Edge) steerDownlink(u *ue) {
 		return
 	}
 	e.proxy.ShareAddress(u.phone, u.sessions[session.SOS].exists() && u.sessions[session.SOS].address == u.address)
-	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive && !u.voice.inCall || u.conn.gnb.path.down || u.departure.holdsDownlink() {
+	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.inactive && !u.voice.inCall || u.conn.gnb.path.down || e.holdsDownlink(u.departure) {
 		e.proxy.Hold(u.phone)
 		return
 	}

@@ -50,6 +50,7 @@ type rig struct {
 	cells       map[netip.Addr]*cell
 	phones      []*phone
 	onN3        map[string]mono.Time // the downlink packets that edges have sent, and when
+	turnedAway  map[string]bool      // those that a gNB has refused, and has not been sent again
 	sealed      map[seal]bool
 	unprovenFor time.Duration // at most, a packet waits for its gNB's answer
 	// mayKeepCopies is set once an edge has lost its records. It cannot withdraw its UEs' copies, so those must expire.
@@ -99,7 +100,7 @@ func withEdges(file federation.File, access federation.Access, behindB session.C
 }
 
 func newRigOf(t testing.TB, file federation.File, c *capture) *rig {
-	r := &rig{World: edgetest.New(t, file), TB: t, unprovenFor: 20 * ms, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, sealed: map[seal]bool{}, capture: c}
+	r := &rig{World: edgetest.New(t, file), TB: t, unprovenFor: 20 * ms, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, turnedAway: map[string]bool{}, sealed: map[seal]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,

@@ -46,7 +46,12 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		for _, s := range r.sites {
 			if s.n3 == to {
 				d := udp.Datagram{From: netip.AddrPortFrom(from, federation.GTPPort), Data: datagram}
-				s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) })
+				read := func() { s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) }) }
+				if r.Now() < s.blindUntil {
+					r.After(s.blindUntil.Sub(r.Now()), read)
+				} else {
+					read()
+				}
 				return
 			}
 		}
@@ -117,7 +122,7 @@ func (l link) N2(_ uint16, b []byte) {
 		}
 	}
 	read := func() { s.take(a, n2.Decode(b)) }
-	s.r.After(hop, func() {
+	s.r.After(max(hop, s.deafUntil.Sub(s.r.Now())), func() {
 		if s.pair != nil {
 			s.pair.hearN2(read)
 			return
@@ -139,6 +144,7 @@ func (l link) N3(to netip.Addr, datagram []byte) {
 	if m.Type == gtpu.ErrorIndication && !forwardedHere && l.site.r.onN3[string(l.reading)] != 0 {
 		p := l.site.r.phoneIn(l.reading)
 		p.down.bytes -= uint64(len(l.reading))
+		l.site.r.turnedAway[string(l.reading)] = true
 		p.refusedAt = append(p.refusedAt, l.site.r.onN3[string(l.reading)])
 	}
 	if m.Type == gtpu.EchoResponse && l.number != nil {

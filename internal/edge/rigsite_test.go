@@ -31,6 +31,8 @@ type site struct {
 	stale    bool // its datagrams have waited longer than patience
 	shed     uint64
 	behindBy time.Duration // how long they have otherwise waited
+	// Until deafUntil it reads no N2, and until blindUntil no N3.
+	deafUntil, blindUntil mono.Time
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -90,6 +92,9 @@ func (s *site) turn() mono.Time {
 	room := openingsPerTurn
 	if s.full {
 		room = 0
+	}
+	if r.Now() >= s.deafUntil {
+		s.HeardN2(r.Now())
 	}
 	s.TakeOpenings(r.Now(), room)
 	next := s.endTurn()
@@ -256,6 +261,9 @@ func (o output) N3(to netip.AddrPort, datagram []byte) {
 		if c := o.r.cells[to.Addr()]; c == nil || !c.dead {
 			o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
 		}
+	} else if o.r.turnedAway[string(m.Payload)] {
+		delete(o.r.turnedAway, string(m.Payload))
+		o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
 	}
 	o.r.carry(o.n3, to.Addr(), slices.Clone(datagram))
 }

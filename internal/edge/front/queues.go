@@ -73,6 +73,9 @@ func (f *Front) Queued() int {
 	return len(f.waiting[urgent]) + len(f.waiting[ordinary]) + len(f.waiting[opening]) + len(f.ended)
 }
 
+// HasUrgent reports whether a message that ends a handover may wait, as of the last Deliver or Flush.
+func (f *Front) HasUrgent() bool { return len(f.waiting[urgent])+len(f.unread) > 0 }
+
 func (f *Front) noteUnread(a *association) {
 	if !a.unread && a.Next() != nil {
 		a.unread, f.unread = true, append(f.unread, a)

@@ -56,6 +56,7 @@ type loop struct {
 
 	front     *front.Front
 	n2Backlog bool
+	n2ReadAt  mono.Time // when it last left nothing in the socket
 	stranger  *stranger // or nil
 
 	peer  *gossip.Peer
@@ -184,6 +185,9 @@ func (l *loop) signalPiece(now mono.Time, room int) {
 	if l.takesN2() {
 		if room = l.front.Deliver(now, room*l.edge.Width()) / l.edge.Width(); l.waited >= wakingWaitsAfter {
 			room /= wakingShare
+		}
+		if !l.front.HasUrgent() {
+			l.edge.HeardN2(l.n2ReadAt)
 		}
 		l.edge.TakeOpenings(now, room/openingCost)
 	}

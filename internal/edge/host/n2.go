@@ -56,6 +56,9 @@ func (l *loop) closeN2(awaited bool) addresses.Parting {
 func (l *loop) readN2(now mono.Time) {
 	l.front.IgnoreStrays(l.doubts())
 	l.n2Backlog = l.addresses.ReadN2(now, n2PacketsPerTurn, func(way netip.AddrPort, packet []byte) { l.front.Receive(now, way, packet) })
+	if !l.n2Backlog {
+		l.n2ReadAt = now
+	}
 }
 
 // endN2 precedes a turn's commit.

@@ -261,6 +261,12 @@ func (p *Proxy) awaitSource(u *ue) {
 	u.arrival.endsAt = p.wake(u, unansweredFor)
 }
 
+// SourceLags reports whether a UE has come from an edge that is in reach, and has yet to answer the word of that.
+func (p *Proxy) SourceLags(id UE) bool {
+	u := p.find(id)
+	return u != nil && u.arrival != nil && !u.arrival.answered && p.mesh.Reachable(u.arrival.source)
+}
+
 // tendArrival forgets one that is over.
 func (p *Proxy) tendArrival(u *ue) {
 	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {

@@ -1,0 +1,119 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+)
+
+// strand has a packet reach the first gNB just after a UE has left that, 200 ms after its command. It returns at that moment.
+func (r *rig) strand(p *phone, to *cell, voice bool) {
+	r.Helper()
+	from, forwarded := r.a1, false
+	from.forwarded = func([]byte) { forwarded = true }
+	r.commandEarly(p, to, 200*ms)
+	left := r.Now().Add(200 * ms)
+	r.wait(180 * ms)
+	from.wakesAt = left.Add(ms / 10)
+	r.sendDown(p, p.Address, voice)
+	r.wait(from.wakesAt.Sub(r.Now()))
+	r.Await(ms, "the old gNB forwards the packet", func() bool { return forwarded })
+}
+
+// requireBilledAsHeard demands that a UE has heard each packet once that it pays for, and no other.
+func (r *rig) requireBilledAsHeard(p *phone) {
+	r.Helper()
+	r.wait(3 * second)
+	r.requireNothingTwice(p)
+	billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88
+	r.require(billed == heard, "it is billed for %d bytes, and has heard %d", billed, heard)
+}
+
+// Bug 2546. The edge comes to its packets before the status transfer, and by then the target has gone on.
+func TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft(t *testing.T) {
+	for name, lingers := range map[string]time.Duration{"it has left": 350 * ms, "it is still there": 2 * second} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.commandEarly(p, r.b1, lingers)
+			r.wait(300 * ms)
+			feed := r.starve(r.a) // or it would hear the target
+			r.a.deafUntil = r.Now().Add(400 * ms)
+			r.wait(50 * ms)
+			sent := r.a.count(edge.DownlinkPackets)
+			for range 10 {
+				r.sendDown(p, p.Address, false)
+				r.wait(30 * ms)
+			}
+			r.require(r.a.count(edge.DownlinkPackets) == sent, "it has sent %d packets", r.a.count(edge.DownlinkPackets)-sent)
+			feed()
+			r.wait(50 * ms)
+			r.a.wake()
+			r.awaitArrival(p, r.b1)
+			r.require(len(p.down.heard) == 10, "the UE has had %d packets", len(p.down.heard))
+			r.requireBilledAsHeard(p)
+		})
+	}
+}
+
+// Bug 2547. The frame waits among the source's messages, and the last state does not. The target spends the rest of the credit meanwhile.
+func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
+	for _, late := range []time.Duration{second, 3 * second} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 30 * 88})[0], r.a1)
+			for range 10 {
+				r.sendUp(p, true)
+				r.sendDown(p, p.Address, true)
+				r.wait(20 * ms)
+			}
+			r.After(195*ms, func() { r.After(late, r.starve(r.b)) })
+			r.strand(p, r.b1, true)
+			r.wait(100 * ms)
+			for address := p.Address; p.down.sent < 30; r.wait(20 * ms) {
+				r.sendDown(p, address, true)
+			}
+			r.Await(late+second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
+			r.require(len(p.down.heard) == 20, "it has heard %d frames", len(p.down.heard))
+			r.requireBilledAsHeard(p)
+		})
+	}
+}
+
+// Bug 2730. The source gave up on the end marker, which waited in its socket behind the packet.
+func TestAForwardedPacketOutlastsABacklogOnItsSourcesN3(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	r.ping(p)
+	r.strand(p, r.b1, true)
+	r.a.blindUntil = r.Now().Add(560 * ms)
+	r.requireBilledAsHeard(p)
+	r.require(len(p.down.heard) == 2 && r.a1.Connections() == 0, "it has heard %d packets, and its old gNB has %d UEs", len(p.down.heard), r.a1.Connections())
+}
+
+// Bug 2731. The target gNB waits 100 ms for forwarded packets, and then refuses them.
+func TestForwardedPacketsThatATargetGNBRefusesGoOnItsOrdinaryTunnel(t *testing.T) {
+	for name, other := range map[string]func(*rig) *cell{"between edges": otherEdge, "within one": sameEdge} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.After(185*ms, func() {
+				for range 3 {
+					r.sendDown(p, p.Address, false)
+				}
+			})
+			r.strand(p, other(r), false)
+			r.a.blindUntil = r.Now().Add(300 * ms)
+			r.requireBilledAsHeard(p)
+			r.require(len(p.down.heard) == 4, "it has heard %d packets", len(p.down.heard))
+		})
+	}
+}
