@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,25 +109,29 @@ func TestACallMayLeaveLongAfterItsCommand(t *testing.T) {
 	}
 }
 
-// Bug 2683. The next target's spare displaced the one that the source had only just woken.
+// Bugs 2683 and 2507. The next target's spare displaced the one that the source had only just woken.
 func TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	r.forwardData()
-	p := r.served(r.a1)
-	r.commandEarly(p, r.b1, 100*ms)
-	core, edge := r.Topology.Node(federationtest.Other).Address, r.Topology.Node(r.b.id).Address
-	r.Drop = func(from, to netip.AddrPort) bool { return from == core && to != edge }
-	r.Await(second, "the UE reaches the target", func() bool { return p.Cell() == r.b1.GNB })
-	r.wait(50 * ms)
-	r.commandEarly(p, r.a1, 3*second)
-	r.Drop = nil
-	r.wait(500 * ms)
-	hangUp := r.call(p)
-	r.awaitArrival(p, r.a1)
-	hangUp()
-	r.requireWhole(p, hear)
-	r.requireExactBills()
-	r.requireNoLeak()
+	for name, behindB := range map[string]session.NodeID{"between two cores": federationtest.Other, "within one": federationtest.Plane} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigWith(t, federation.Access{}, nil, behindB.Core())
+			r.forwardData()
+			p := r.served(r.a1)
+			r.commandEarly(p, r.b1, 100*ms)
+			core, edges := r.Topology.Node(behindB).Address, []netip.AddrPort{r.Topology.Node(r.a.id).Address, r.Topology.Node(r.b.id).Address}
+			r.Drop = func(from, to netip.AddrPort) bool { return from == core && !slices.Contains(edges, to) }
+			r.Await(second, "the UE reaches the target", func() bool { return p.Cell() == r.b1.GNB })
+			r.wait(50 * ms)
+			r.commandEarly(p, r.a1, 3*second)
+			r.Drop = nil
+			r.wait(500 * ms)
+			hangUp := r.call(p)
+			r.awaitArrival(p, r.a1)
+			hangUp()
+			r.requireWhole(p, hear)
+			r.requireExactBills()
+			r.requireNoLeak()
+		})
+	}
 }
 
 // Bug 2544. A stall could hold such a packet up until the target had gone on under the next epoch.

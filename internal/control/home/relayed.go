@@ -209,7 +209,7 @@ func (mb *mobility) openSpareForEdge(l *liveSession, g *GiveSecret) session.Epoc
 // keepWokenSpare makes room for a handover's spare. If the source holds the last one, it has woken that, and its core's report is on the way.
 // It serves under that epoch until the UE leaves, so the spare becomes the grant and is not withdrawn.
 func (mb *mobility) keepWokenSpare(l *liveSession, g *GiveSecret) {
-	if mb.AtLevel(level.V6) && g.Held.Epoch == l.spare.Epoch && g.Edge != l.secrets.edge && g.At.Shard != l.spare.Target && !g.Rescue {
+	if mb.AtLevel(level.V6) && g.Held.Epoch == l.spare.Epoch && g.Edge != l.secrets.edge && !g.Rescue {
 		mb.withdraw(l, &l.grant)
 		l.grant, l.spare = l.spare, session.Grant{}
 	}
