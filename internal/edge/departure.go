@@ -39,9 +39,9 @@ type departure struct {
 	forwarded bool       // all downlink is, by either way
 	commanded bool       // the UE has been told to go
 	paused    bool       // see commandPause
-	unseen    bool       // it had its command before a takeover, and may have left in that: see unseenFor
-	lingers   bool       // it is in Edge.leavers
 	frozen    bool       // it has left. From here its downlink is the target's.
+	// unseenUntil is zero unless it had its command before a takeover or a stall, and may have left in that: see unseenFor.
+	unseenUntil mono.Time
 }
 
 // A target has prepareWait to get ready. The UE has leaveWait to leave, and then moveWait to reach it. All are beyond the gNB's own timers.
@@ -113,6 +113,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	e.proxy.ExpectStragglers(u.phone)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
 	d.commanded, d.paused, d.forwarded = true, true, forwardsAll(c, u, command.Forwarding)
+	e.leavers.add(u)
 	e.awaitMove(u)
 	e.steer(u)
 	for n := range ready.notAdmitted.All() {
@@ -126,8 +127,8 @@ func (e *Edge) awaitMove(u *ue) {
 	switch d := u.departure; {
 	case d.frozen:
 		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
-	case d.unseen:
-		e.promptly(&u.timer, unseenFor, func() { e.seen(u) })
+	case d.isUnseen():
+		e.promptly(&u.timer, d.unseenUntil.Sub(e.now), func() { e.seen(u) })
 	case d.paused:
 		pause := commandPause
 		if d.forwarded {
@@ -139,24 +140,23 @@ func (e *Edge) awaitMove(u *ue) {
 			e.steer(u)
 		})
 	default:
-		e.leavers.add(u)
 		e.after(&u.timer, leaveWait, func() { e.neverArrived(u) })
 	}
 }
 
-// isUnseen reports that field of a UE that has not left. d may be nil.
-func (d *departure) isUnseen() bool { return d != nil && d.unseen && !d.frozen }
+// isUnseen reports whether a UE may have left unheard. d may be nil.
+func (d *departure) isUnseen() bool { return d != nil && d.unseenUntil != 0 && !d.frozen }
 
-// seen ends a successor's doubt that a UE is still under its old gNB.
+// seen ends the doubt that a UE is still under its old gNB.
 func (e *Edge) seen(u *ue) {
-	u.departure.unseen, u.departure.paused = false, false
+	u.departure.unseenUntil, u.departure.paused = 0, false
 	e.awaitMove(u)
 	e.steer(u)
 }
 
 // holdsDownlink reports whether a UE may be between two gNBs. d may be nil.
 func (e *Edge) holdsDownlink(d *departure) bool {
-	return d != nil && (d.paused || d.unseen || d.frozen || d.lingers && e.leavers.deaf)
+	return d != nil && (d.paused || d.frozen || d.isUnseen() || e.leavers.deaf && d.mayLeave())
 }
 
 // freeze stops serving a UE that has been told to go, once it has left.

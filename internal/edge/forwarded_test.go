@@ -52,10 +52,36 @@ func TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft(t *testing.T
 			}
 			r.require(r.a.count(edge.DownlinkPackets) == sent, "it has sent %d packets", r.a.count(edge.DownlinkPackets)-sent)
 			feed()
-			r.wait(50 * ms)
-			r.a.wake()
 			r.awaitArrival(p, r.b1)
 			r.require(len(p.down.heard) == 10, "the UE has had %d packets", len(p.down.heard))
+			r.requireBilledAsHeard(p)
+		})
+	}
+}
+
+// Bug 2546. The gNB's SCTP has stopped in the stall, so the status transfer comes some time after it.
+func TestASourceThatHasStalledWaitsForItsGNBsBacklog(t *testing.T) {
+	for name, speaks := range map[string]bool{"the UE has left": false, "it is heard on N3": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.commandEarly(p, r.b1, map[bool]time.Duration{false: 350 * ms, true: 2 * second}[speaks])
+			r.wait(300 * ms)
+			feed := r.starve(r.a)
+			r.a.deafUntil, r.a1.sendsAt = r.Now().Add(400*ms), r.Now().Add(500*ms)
+			r.wait(100 * ms)
+			sent := r.a.count(edge.DownlinkPackets)
+			for range 39 {
+				r.sendDown(p, p.Address, false)
+				if r.wait(10 * ms); speaks {
+					r.sendUp(p, false)
+				}
+			}
+			r.require((r.a.count(edge.DownlinkPackets) > sent) == speaks, "it has sent %d packets", r.a.count(edge.DownlinkPackets)-sent)
+			feed()
+			r.awaitArrival(p, r.b1)
+			r.require(len(p.down.heard) == 39, "the UE has had %d packets", len(p.down.heard))
 			r.requireBilledAsHeard(p)
 		})
 	}

@@ -67,7 +67,8 @@ type Lanes struct {
 	patience       time.Duration // of the packets that wait
 	room           int           // for openings, in the next Flush
 	holdsRequests  bool
-	heardN2        mono.Time
+	hearing        hearing
+	idleUntil      mono.Time // see noteIdle
 	handoversUntil mono.Time // see LeastTurn
 	inUse          int       // how many lanes had UEs in the last Flush
 }
@@ -238,6 +239,7 @@ func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
 		}
 	}
 	s.radio.Flush()
+	s.noteIdle(now, next)
 	return next
 }
 

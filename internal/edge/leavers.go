@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 )
@@ -11,51 +12,81 @@ import (
 //
 // Invariant: a packet for a UE that is lent is counted only if the edge has acted on each status transfer that came seenWithin before.
 
-// leavers is the UEs that are served after their commands, and may be at another edge by now.
+// After stalledAfter in which N2 was not read, a gNB's SCTP has stopped sending, and the rest of its messages take some round trips.
+// Those UEs are then unseen, for half as long as that lasted.
+const stalledAfter = 100 * time.Millisecond
+
+// hearing is how far an edge has got on N2.
+type hearing struct {
+	upTo      mono.Time
+	settlesAt mono.Time // after its last stall
+}
+
+// leavers is the UEs that have been told to go to other edges.
 type leavers struct {
-	ues   []*ue // some have left or stayed since
-	tidy  int   // how many there were when those were last taken out
-	deaf  bool
-	heard mono.Time // see HeardN2
+	ues  []*ue // some have left or stayed since
+	tidy int   // how many there were when those were last taken out
+	deaf bool
+	hearing
 }
 
 func (l *leavers) add(u *ue) {
-	if d := u.departure; !d.local && !d.lingers {
-		if len(l.ues) >= 2*l.tidy {
-			l.prune()
-		}
-		d.lingers, l.ues = true, append(l.ues, u)
+	if len(l.ues) >= 2*l.tidy {
+		l.prune()
 	}
+	l.ues = append(l.ues, u)
 }
 
 func (l *leavers) prune() {
-	l.ues = slices.DeleteFunc(l.ues, func(u *ue) bool { return u.gone || u.departure == nil || !u.departure.lingers || u.departure.frozen })
+	l.ues = slices.DeleteFunc(l.ues, func(u *ue) bool { return u.gone || !u.departure.mayLeave() })
 	l.tidy = len(l.ues)
+}
+
+// mayLeave reports whether a UE is served here, and may be at another edge at any moment. d may be nil.
+func (d *departure) mayLeave() bool {
+	return d != nil && d.commanded && !d.frozen && !d.local && !d.idle
 }
 
 // HeardN2 says that N2 has been given each message which ends a handover, and which had reached the machine by some time.
 func (s *Lanes) HeardN2(upTo mono.Time) {
-	s.heardN2 = upTo
+	stall := upTo.Sub(max(s.hearing.upTo, s.idleUntil))
+	stalled := s.hearing.upTo != 0 && stall >= stalledAfter
+	if s.hearing.upTo = upTo; stalled {
+		s.hearing.settlesAt = upTo.Add(min(stall/2, unseenFor))
+	}
 	for _, l := range s.lanes {
-		if l.leavers.deaf {
+		if l.leavers.deaf || stalled {
 			l.dueAt = 0
 		}
 	}
 }
 
+// noteIdle follows a Flush. An edge that sleeps with nothing to read has not stalled.
+func (s *Lanes) noteIdle(now, until mono.Time) {
+	if now.Sub(s.hearing.upTo) > seenWithin {
+		until = min(s.idleUntil, now)
+	}
+	s.idleUntil = until
+}
+
 // mindLeavers precedes all else that can deliver a packet.
 func (l *lane) mindLeavers(now mono.Time) {
-	waiting := &l.leavers
+	lent, before := &l.leavers, l.leavers
 	if len(l.signals) == 0 {
-		waiting.heard = l.whole.heardN2
+		lent.hearing = l.whole.hearing
 	}
-	deaf := now.Sub(waiting.heard) > seenWithin
-	if deaf == waiting.deaf {
+	lent.deaf = now.Sub(lent.upTo) > seenWithin
+	stalled := lent.settlesAt != before.settlesAt
+	if lent.deaf == before.deaf && !stalled {
 		return
 	}
-	l.now, waiting.deaf = now, deaf
-	waiting.prune()
-	for _, u := range waiting.ues {
+	l.now = now
+	lent.prune()
+	for _, u := range lent.ues {
+		if d := u.departure; stalled {
+			d.unseenUntil = max(d.unseenUntil, lent.settlesAt)
+			l.awaitMove(u)
+		}
 		l.steerDownlink(u)
 	}
 }

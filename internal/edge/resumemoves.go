@@ -60,7 +60,10 @@ func (e *Edge) describeHandover(u *ue) (r handoverRecord) {
 func (e *Edge) recallHandover(u *ue, r *handoverRecord) {
 	if r.departs {
 		u.departure = &departure{to: r.to, began: e.now, idle: r.idle, local: r.local, commanded: r.commanded, paused: r.paused, frozen: r.frozen}
-		u.departure.unseen = r.commanded && !r.local && !r.idle && !r.frozen
+		if u.departure.mayLeave() {
+			u.departure.unseenUntil = e.now.Add(unseenFor)
+			e.leavers.add(u)
+		}
 	}
 	if !r.arrives {
 		return

@@ -33,6 +33,7 @@ type cell struct {
 	echoesAt mono.Time                                 // until then its Echo Requests wait
 	wakesAt  mono.Time                                 // until then its N3 waits unread
 	hearsAt  mono.Time                                 // until then its N2 does
+	sendsAt  mono.Time                                 // until then what it sends on N2 is held up
 
 	forwarded func(packet []byte) // if set, it is shown each packet that the gNB forwards in a handover
 
@@ -122,7 +123,7 @@ func (l link) N2(_ uint16, b []byte) {
 		}
 	}
 	read := func() { s.take(a, n2.Decode(b)) }
-	s.r.After(max(hop, s.deafUntil.Sub(s.r.Now())), func() {
+	s.r.After(max(hop, max(s.deafUntil, l.sendsAt).Sub(s.r.Now())), func() {
 		if s.pair != nil {
 			s.pair.hearN2(read)
 			return
