@@ -319,3 +319,21 @@ func TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent(t *testing.T) 
 	h.run(time.Hour)
 	h.requireCredit(t, startingBalance-10_400, startingBalance-7400)
 }
+
+// The bill then passes the spend, and nothing shows that it lacks any. So the phone gains what it would by being switched off alone.
+func TestAPhoneThatStatesItsSpendGainsOnlyTheDownlinkThatIsNeverBilled(t *testing.T) {
+	for _, lacking := range []uint64{0, 100, 400, 401} {
+		h := newTill()
+		left := h.attach(0, firstPlane)
+		h.attachRemembering(0, firstPlane, left.spent(10_000, 400))
+		h.attach(0, firstPlane)
+		h.count(left, 0, left.received(10_000-lacking), session.Count{Account: left.account(), Kind: session.SentToPhones, Bytes: 400})
+		h.count(holding{shard: secondPlane}, 0, session.Count{Account: left.account(), Kind: session.Receipt, Bytes: 400})
+		h.run(time.Hour)
+		gained := lacking
+		if lacking > 400 {
+			gained = 0
+		}
+		h.requireCredit(t, startingBalance-10_400+int64(gained), startingBalance-10_400+int64(lacking))
+	}
+}
