@@ -12,7 +12,8 @@ import (
 // The target's side of forwarding.go. The packets have been billed, and may be late behind a slow edge or link. So the target keeps
 // their way to the UE open: it ends no session ahead of them, and sends on the ordinary tunnel what a gNB has stopped waiting for.
 
-// forwardedWithin is how long a target waits for end markers, unless its source is behind. None comes its way if the gNBs forward directly.
+// forwardedWithin is how long a target waits for end markers, and longer while its source can pass any on. None comes its way
+// if the gNBs forward directly.
 const forwardedWithin = 2 * time.Second
 
 // inflow is what a handover's target connection is still to be forwarded. A successor does not have it.
@@ -54,8 +55,8 @@ func (e *Edge) endInflowIn(c *connection, d time.Duration) {
 		return
 	}
 	e.after(&c.inflow.timer, d, func() {
-		if c.inflow.unmarked != 0 && e.proxy.SourceLags(c.phone) {
-			e.endInflowIn(c, d)
+		if c.inflow.unmarked != 0 && e.proxy.HearsSource(c.phone) {
+			e.endInflowIn(c, drainWait)
 		} else if e.endInflow(c); c.hasItsUE() {
 			e.resume(c.ue)
 		}

@@ -261,10 +261,10 @@ func (p *Proxy) awaitSource(u *ue) {
 	u.arrival.endsAt = p.wake(u, unansweredFor)
 }
 
-// SourceLags reports whether a UE has come from an edge that is in reach, and has yet to answer the word of that.
-func (p *Proxy) SourceLags(id UE) bool {
+// HearsSource reports whether a UE has come from an edge that is in reach, and that may still Tell this one of it.
+func (p *Proxy) HearsSource(id UE) bool {
 	u := p.find(id)
-	return u != nil && u.arrival != nil && !u.arrival.answered && p.mesh.Reachable(u.arrival.source)
+	return u != nil && u.arrival != nil && p.mesh.Reachable(u.arrival.source)
 }
 
 // tendArrival forgets one that is over.
