@@ -40,6 +40,7 @@ type load struct {
 	readAt  mono.Time
 	takenAt mono.Time
 	then    func()
+	stopped bool // its Witness has been shown the first that is unsent
 }
 
 // NewCourier starts a Courier. Close it before the sockets.
@@ -99,12 +100,13 @@ func (k *Courier) moved(by uint32) {
 type Witness interface {
 	// Next is shown the label of each, and reports whether all before it must go first. Leaving then follows.
 	Next(Label) (waits bool)
-	Leaving(turn uint64)
+	// Leaving reports whether the rest may go now. Otherwise that waits for the next SendNext.
+	Leaving(turn uint64) (goesOn bool)
 	// Left follows the last, ahead of the Conn's.
 	Left(turn uint64)
 }
 
-// SendNext sends the oldest turn's datagrams, unless that is later than a turn, and reports whether it has. w may be nil.
+// SendNext sends the oldest turn's datagrams, unless that is later than a turn, and reports whether it has sent them all. w may be nil.
 func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	k.sending.Lock()
 	defer k.sending.Unlock()
@@ -115,11 +117,13 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	k.first.bytes, k.first.in.readAt, k.second.in.readAt = l.bytes, l.readAt, l.readAt
 	for at := k.first.head.done; w != nil && at < l.upTo; {
 		entry, next := k.first.entryAt(at)
-		if w.Next(labelOf(entry)) {
+		if !l.stopped && w.Next(labelOf(entry)) {
 			k.first.sendUpTo(at)
-			w.Leaving(l.turn)
+			if l.stopped = !w.Leaving(l.turn); l.stopped {
+				return false
+			}
 		}
-		at = next
+		at, l.stopped = next, false
 	}
 	k.first.sendUpTo(l.upTo)
 	if w != nil {
@@ -132,7 +136,8 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	}
 	k.queueing.Lock()
 	defer k.queueing.Unlock()
-	l.then, k.spare = nil, append(k.spare, l)
+	l.then, l.stopped = nil, false
+	k.queue, k.spare = slices.Delete(k.queue, 0, 1), append(k.spare, l)
 	return true
 }
 
@@ -165,9 +170,7 @@ func (k *Courier) next(upTo uint64) *load {
 	if len(k.queue) == 0 || k.queue[0].turn > upTo {
 		return nil
 	}
-	l := k.queue[0]
-	k.queue = slices.Delete(k.queue, 0, 1)
-	return l
+	return k.queue[0]
 }
 
 // Wake has its own goroutine call Finish.

@@ -103,15 +103,17 @@ type witness struct {
 	receiver *Conn
 	come     int
 	words    []int
+	stops    bool // after each piece
 }
 
 func (w *witness) Next(l Label) bool { return l != Label{} }
 
-func (w *witness) Leaving(uint64) {
+func (w *witness) Leaving(uint64) bool {
 	for batch := w.receiver.Read(0, mono.Now().Add(10*time.Second)); len(batch) > 0; batch = w.receiver.Read(0, 0) {
 		w.come += len(batch)
 	}
 	w.words = append(w.words, w.come)
+	return !w.stops
 }
 
 func (w *witness) Left(turn uint64) { w.Leaving(turn) }
@@ -127,5 +129,26 @@ func TestACourierTellsItsWitnessOfEachPiece(t *testing.T) {
 	courier.Take(1, nil)
 	if courier.SendNext(1, w); !slices.Equal(w.words, []int{2, 5, 6}) {
 		t.Errorf("it is told after %v datagrams", w.words)
+	}
+}
+
+// Bug 2650. A member that had been paused in a turn sent the rest of that after its successor had begun.
+func TestACourierStopsBetweenPiecesUntilItMayGoOn(t *testing.T) {
+	w := &witness{receiver: loopback(t), stops: true}
+	first := NewOutbox(loopback(t), &roomy{make([]byte, outboxRestartsAt)}, nil, func() {})
+	courier := NewCourier(first, loopback(t))
+	defer courier.Close()
+	for _, label := range []uint64{0, 0, 1, 0, 0, 1} {
+		first.SendLabelled(w.receiver.local, []byte("packet"), Label{label})
+	}
+	ended := false
+	courier.Take(1, func() { ended = true })
+	for _, words := range [][]int{{2}, {2, 5}, {2, 5, 6}} {
+		if whole := courier.SendNext(1, w); whole != (len(words) == 3) || ended != whole || !slices.Equal(w.words, words) {
+			t.Fatalf("it is told after %v datagrams, and not %v; the turn has ended: %v", w.words, words, ended)
+		}
+		if courier.SendNext(0, w) || len(w.receiver.Read(0, 0)) > 0 {
+			t.Fatal("it sends while it may not")
+		}
 	}
 }

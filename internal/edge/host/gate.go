@@ -195,10 +195,11 @@ func (g *gate) flush() (due mono.Time) {
 // Next implements udp.Witness.
 func (g *gate) Next(label udp.Label) bool { return g.pieces.Begins(label) }
 
-// Leaving implements udp.Witness.
-func (g *gate) Leaving(turn uint64) {
+// Leaving implements udp.Witness. The member may have been paused, and its successor have taken the rest off the bills.
+func (g *gate) Leaving(turn uint64) bool {
 	g.member.Leaving(turn, g.pieces.Before())
 	g.flush()
+	return g.member.MayLeave(mono.Now()) >= turn
 }
 
 // Left implements udp.Witness.
