@@ -131,7 +131,8 @@
 // What a UE or a gNB saw of each event:
 //   - `attached`, `ended`: The PDU session and its address; the end of the registration. From the notes: The stamp and the session id.
 //   - `down`: Each packet as a gNB first took it, and from which core's edge. A forwarded one is not counted again. One that came after
-//     a `conditional` UE had left counts only if the UE heard it. From the notes: The epoch and the version.
+//     a `conditional` UE had left counts only if the target gNB took it as a new one, or the UE heard it. From the notes: The epoch
+//     and the version.
 //   - `up`, `carried`: The far end has each packet and its epoch, as for any phone. A packet for another UE has arrived when a gNB
 //     takes it. From the notes: The version, and the epoch of a packet for another UE.
 //   - `left`: The handover command, or the loss of the radio link. From the notes: The commit, which is all there is of an idle move;

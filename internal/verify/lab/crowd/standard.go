@@ -69,7 +69,7 @@ func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.S
 	if !c.readDownlink(&pkt, ip) {
 		return
 	}
-	if _, isStray := c.standard.strays[pkt.note]; isStray { // the edges have brought it here from the gNB that its UE has left
+	if c.deliverStray(now, &pkt) { // the edges have brought it here from the gNB that its UE has left
 		return
 	}
 	from, carried := stamp(phone.Index(pkt.to))
@@ -91,7 +91,7 @@ type stray struct {
 	from phone.Stamp
 }
 
-// Stray implements ran.Observer. Such a packet is delivered only if its UE hears it.
+// Stray implements ran.Observer. Such a packet is delivered only if it reaches the target's ordinary tunnel, or its UE.
 func (c *Crowd) Stray(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch)) {
 	var pkt packet
 	if c.readDownlink(&pkt, ip) {
@@ -101,17 +101,18 @@ func (c *Crowd) Stray(now mono.Time, ip []byte, stamp func(phone.Index) (phone.S
 	}
 }
 
-// hearStray delivers a packet that has reached its UE, if it is a stray.
-func (c *Crowd) hearStray(now mono.Time, pkt *packet) {
+// deliverStray delivers a packet that has reached either, and reports whether it was a stray.
+func (c *Crowd) deliverStray(now mono.Time, pkt *packet) bool {
 	taken, isStray := c.standard.strays[pkt.note]
 	if !isStray {
-		return
+		return false
 	}
 	delete(c.standard.strays, pkt.note)
 	if c.standard.isFirst(pkt) {
 		c.deliverUplink(now, pkt)
 		c.carry(taken.at, history.Down, pkt.to, &c.handsets[pkt.to].down, taken.from, pkt)
 	}
+	return true
 }
 
 // AssociationLost implements ran.Observer.
@@ -145,7 +146,7 @@ func (s *standard) isFirst(pkt *packet) bool {
 // reachUE takes a sound packet that has crossed the air. from is the stamp of the last that its gNB took.
 func (c *Crowd) reachUE(now mono.Time, from phone.Stamp, pkt *packet) {
 	c.countCopy(now, pkt)
-	c.hearStray(now, pkt)
+	c.deliverStray(now, pkt)
 	if s := c.standard; s.proofs[pkt.to] != proven && from.Epoch >= c.handsets[pkt.to].epoch {
 		s.await(pkt.to, proven)
 		c.log.Add(history.Event{Kind: history.Served, At: now, Phone: pkt.to, Core: from.Node.Core(), Epoch: from.Epoch, Address: pkt.destination})
