@@ -910,8 +910,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2015 | [A barred UE's address was given out before it was told](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Fixed | `TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt` |
 | 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
 | 2262 | [Starved edges stranded credit](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | One cause is fixed, and 2522 was another | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
-| 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed, unless that uplink exceeds the lost downlink, which is **open** | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
-| 2524 | [Unbilled downlink on starved processors](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | **Open**, not traced | None |
+| 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed. [The rest is a limit](a-slow-edge-and-the-last-packets.md#2523s-rest-is-no-fault-of-its-own) | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
+| 2524 | [Unbilled downlink on starved processors](a-slow-edge-and-the-last-packets.md#bills) | Traced to takeovers, and so 2650 and a limit. **Open** until those runs are played again | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed. A cut within 200 ms of the command, or after it, is a limit. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
@@ -931,8 +931,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2683 | A UE that had its next command just after it had arrived was unserved until it left: the home withdrew the spare that it had woken, to open the next | Fixed: that spare becomes the grant | `TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast` |
 | 2543 | A history listed a drop if a target edge stalled just before a call came, though its source had served it meanwhile | Fixed: the last state says how long the UE stayed | `TestAStallBeforeACallLeavesIsNoDropInItsHistory` |
 | 2548 | `conditional-storm` misses its bound on the gap | **Open** | None |
-| 2547 | `standard-staging` has overbilled a few UEs by a frame or two | **Open** | None |
-| 2546 | A source that stalls as a UE leaves in a conditional handover can deliver under the old epoch | **Open** | None |
+| 2547 | [A forwarded frame came after its UE's credit had ended, and was billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: the session's release waits for it | `TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst` |
+| 2546 | [A source that had stalled delivered under the old epoch](a-slow-edge-and-the-last-packets.md#packets-under-the-old-epoch-2546) | Fixed for what it counts after the stall. What it had counted before is **open** | `TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft`, `TestASourceThatHasStalledWaitsForItsGNBsBacklog` |
 | 2545 | A busy target went on without the last state of a call that had stopped sending, as one does whose credit has just ended. It then held the last bytes for the source, and the UE was neither served nor told. | Fixed: both edges take the same UEs for calls | `TestTheLastStateOfAUEThatOnlyListensPassesOtherMessages` |
 | 2544 | A source sent downlink after a UE that left at once. A stall could hold that up until the target had gone on, which breaks `single_owner`. | Fixed for ordinary handovers: downlink pauses at every command | `TestNothingIsSentAfterAUEThatLeavesAtOnce` |
 | 2542 | A successor could garble a request for a session that had crossed Handover Command, so that the UE had to repeat it | Fixed: it is copied out of its record | `TestARestoredRequestOutlivesALongerRecord` |
@@ -1046,7 +1046,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2522 | A starved pair lost all its records with no fault. The mirror released a pairing that the witnesses had granted it, and the active member heard of its loss before the release. The model had no promise that some member keeps the records. | Fixed: a loser that serves waits for the other's word | `TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing` |
 | 2681 | [A call that began as its UE was being released dropped, behind the others that dialled](bug-2680-a-packet-crossed-a-release.md#bug-2681-a-call-crossed-it) | Fixed | `TestIdleUEs`, `TestOpenings` |
 | 2682 | A successor forgot the tunnels of a gNB whose association had ended before it had restored their UEs, so it billed the packets that this gNB then refused | Fixed: it keeps their owners for one round | `TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess` |
-| 2650 | 4,000 calls with `talk: 48%` on four processors: the pair was taken over there and back in 2.8 s. 34 UEs, all of one gNB of three, then had about 15 kB unbilled, which is their downlink of that time. No other UE had any. | **Open** | None |
+| 2650 | [A member that was paused in a turn sent all its pieces after a takeover, unbilled](a-slow-edge-and-the-last-packets.md#bills) | Fixed: it asks before each piece | `TestACourierStopsBetweenPiecesUntilItMayGoOn` |
+| 2730 | [A source closed its forwarding tunnels while their packets waited in its socket](a-slow-edge-and-the-last-packets.md#bills) | Fixed | `TestAForwardedPacketOutlastsABacklogOnItsSourcesN3` |
+| 2731 | [A target gNB refused late forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: they go on the ordinary tunnel | `TestForwardedPacketsThatATargetGNBRefusesGoOnItsOrdinaryTunnel` |
+| 2732 | [The lab took a frame that a target gNB had taken for undelivered](a-slow-edge-and-the-last-packets.md#bills) | Fixed | `TestAStrayIsDeliveredOnceItsTargetOrItsUEHasIt` |
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
@@ -1056,7 +1059,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2702 | [Calls that began together passed a budget of transit calls](bug-2702-calls-that-begin-together.md) | Fixed | `TestCallsThatBeginTogetherKeepToABudgetOfTransit` |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |
 | 2506 | [A call that died with its target edge, before any core served it there, had no witness](histories-say-what-was-witnessed.md#faults-about-a-handover) | Fixed | `TestACallThatDiesWithItsTargetIsInItsHistory` |
-| 2507 | [A next handover within a core still displaces a spare that has just been woken](second-reading-of-level-6.md) | **Open**; only read | None |
+| 2507 | [A next handover within a core displaced a spare that had just been woken](second-reading-of-level-6.md) | Fixed, as 2683 | `TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast` |
 | 2508 | A target delivered forwarded voice under the last state's profile, though its core had offered a later one | Fixed: it then waits for its core's answer | Seed 29 of `TestEdgeSeeds` |
 | 2860 | A Diameter listener could be given its node's API's port, or TLS peers at a node that has no certificate. Both files were accepted, and could not work. | Fixed: they are refused with their line | `TestADiameterListenerMustFitItsNodesAPI` |
 | 2861 | A mistyped address, a tab or a pasted fence in a YAML file was refused in a library's words, and a key with a foreign letter for its length | Fixed | `TestARefusalNamesItsCause`, `TestAKeyOfTheRightLengthIsNotBlamedOnItsLength` |

@@ -1,0 +1,66 @@
+# A slow edge, and a handover's last packets
+
+**The problem.** `standard-staging` overbilled a few UEs by a frame (2547). The peak's edges fell behind, and broke `single_owner`, `stale_rejected`, `atomic_handover` and 1,573 bills (204). Starved runs left downlink unbilled (2524, 2650, 792). None was traced, and the peak's files have no events of single UEs.
+
+## How they were reproduced
+
+The lab printed each *stray*, which is a packet that reaches a gNB after its UE has left, and what became of it. The edges printed every byte that they took off a count, and why. Three kinds of run showed the faults:
+
+| run | showed |
+|---|---|
+| `standard-staging`, seed 8302, on five processors | 2547, for two UEs |
+| *Pauses:* 1,400 UEs with 1,190 calls, half of them conditional, moved four times. Both members of each edge were stopped at random, for up to 350 ms or up to 2.5 s. | 2546, 2731 |
+| *Starved:* `standard-staging` at full size on two processors | 2730, 2732, 2650 |
+
+## Bills
+
+A stray is billed at the source, and two edges must bring it to the target gNB. Each fault was a timer that ran ahead of it.
+
+| fault | cause | fix |
+|---|---|---|
+| 2547 | The last state goes in frames, and a stray among the edges' messages. After a cut those took up to 1.2 s. The target spent the rest of the credit meanwhile, and released the PDU session. | It releases none until the end marker has come, or the source can pass nothing more on. |
+| 2730 | The source gave up on the end marker after 500 ms, and closed its forwarding tunnels. The marker and the strays were waiting in its own socket. | It first reads N3 as far as the answer to one more Echo Request. |
+| 2731 | A target gNB closes its forwarding tunnel after 100 ms, and refused late data. | Each Error Indication stands for one more of the last packets, which goes on the ordinary tunnel. A clock would have left a pause between its reading and the send. |
+| 2732 | The lab's. A UE lost its radio link in a handover, and its target gNB had taken its strays. The lab asked that the UE hear them. | A gNB's taking is delivery, as for any other packet. |
+
+**Wrong guesses.** Commit 7877671f is of the edge's rig and of direct forwarding, so it had no part in 2547: the product was wrong. And 586 strays of conditional UEs with little credit were all heard, which seemed to clear the end of the credit. That needs a slow link too.
+
+**Unbilled downlink (2650, 2524, 792).** In the starved run 45,922 bytes were unbilled. That is to the byte what one successor had taken back, at a takeover that no fault had caused. Twelve UEs lacked 1 to 11 packets. Three lacked 52 to 170, and 170 frames are the 15 kB of 2650. A member asked whether it might send once for each turn, and a turn with a backlog has many pieces. One that was paused in the first sent all the others after its mirror had taken them off the bills. It now asks before each piece. That cause is from the code, and the run has no record of the pause itself.
+
+A takeover that starvation causes still leaves its one piece. That is a stated limit, but the lab allows it only for takeovers that a scenario orders. The peak had twelve others.
+
+| pauses of up to 350 ms | bills wrong | `single_owner` | `stale_rejected` |
+|---|---|---|---|
+| Before | 5 | 28 | 41 |
+| With 2547, 2730, 2731 and the first rule below | 0 | 12 | 16 |
+| With both rules, beside other load on its five processors | 0 | 81 | 96 |
+
+With pauses of up to 2.5 s, the second rule took `single_owner` from 190 to 0. These are single runs. A pause that strikes a waiting turn gives dozens at once.
+
+## Packets under the old epoch (2546)
+
+A target goes on 100 ms after its UE has come, with no word from the source, or a dead source would drop the call. A source that has stalled must therefore not deliver as if nothing had happened. It had three ways to.
+
+1. **It read its packets before N2.** It now counts none for a lent UE unless it has acted on every status transfer that came 40 ms before.
+2. **An empty socket did not mean that it had heard all.** A gNB's SCTP stops in the stall, and the rest took 100 ms to come. After a stall of 100 ms those UEs now wait for fresh uplink, or for half as long as the stall lasted.
+3. **The packet had been counted before the stall, and leaves after it.** This is left.
+
+**No core can close the third.** Take a source that has passed its last check, however late that is, and is paused before its write. The target cannot tell it from a dead one, and must go on. N3 has no fence: a gNB takes any packet for a tunnel that it has, and only the paused source can release that tunnel. If the gNBs forward directly, no edge sees the packet again. A slow N3 or a lost status transfer has the same effect with no pause at all.
+
+**The bound.** It takes a UE that is still served 40 ms after its command, and a source whose output or N2 is then held up for over 60 ms. It concerns only the turns that were counted and had not left: at most 45 ms of them while there is a mirror. The core carried each packet while its epoch was valid, within the source's slice of the credit. The UE gets it late and once, and pays once. No run doubled a packet or a byte.
+
+| option | why not |
+|---|---|
+| Look again just before the write, and drop and take back what is late | It narrows the window from some turns to one system call. But an edge whose turns all take 90 ms would then silence every call that has its command, and those are heard today. |
+| A target that has gone on drops the strays, and the source takes them off its count | Exact where the gNBs forward through the edges. But a stray can come back before the source has frozen, and its bytes may be reported by then. Freezing at a stray would drop the calls of gNBs that forward early. |
+| The target counts strays, and not the source | It cures that, but the same bytes can then be spent twice. It needs a model. |
+
+The last two turn a late packet into a lost one.
+
+## `atomic_handover`
+
+The lab fails it if a UE is unserved for 5 s. The peak's five examples begin as their window closes, as do the starved run's 17. Those 17 had lost their cover before a slow edge had moved them, and were served 6 to 8 s later. That is lost time: no handover was half committed.
+
+## 2523's rest is no fault of its own
+
+A phone states its spend, and is switched off before it has handed in its last downlink. If more of its open uplink arrived than that, its bill passes its spend, and nothing shows the home that any is missing. It can spend that downlink again, and no more. Those bytes are never billed, so the promises allow just that of any phone that is switched off. A count of downlink in its word would close this one case, and leave the common one.
