@@ -209,7 +209,6 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 
 func (e *edgeNode) finishTurn(now mono.Time) (next mono.Time) {
 	if e.site != nil {
-		e.site.whole.HeardN2(now)
 		return e.site.whole.Flush(now)
 	}
 	for more := true; more; {
