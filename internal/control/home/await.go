@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/quota"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
 )
@@ -33,7 +34,7 @@ func (d *drop) code(c *wire.Codec) {
 
 // awaited is an address that such cores may still be serving.
 type awaited struct {
-	grants  []session.Epoch // those that the drops withdraw
+	grants  []session.Grant // those that the drops withdraw
 	drops   int
 	retired bool // nothing else keeps it from being freed
 }
@@ -49,14 +50,14 @@ func (as *addresses) await(shard session.ShardID, a session.Address, grant sessi
 		d.grant = 0
 	}
 	h.dropping = append(h.dropping, d)
-	as.noteDrop(d)
+	as.noteDrop(shard, d)
 }
 
 func (as *addresses) isAwaited(a session.Address) bool { return as.awaited[a].drops > 0 }
 
 // mayBeAwake reports whether a withdrawn grant between two epochs may still be served.
 func (as *addresses) mayBeAwake(l *liveSession, above, below session.Epoch) bool {
-	return slices.ContainsFunc(as.awaited[l.address].grants, func(e session.Epoch) bool { return above < e && e < below })
+	return slices.ContainsFunc(as.awaited[l.address].grants, func(g session.Grant) bool { return above < g.Epoch && g.Epoch < below })
 }
 
 // mayBeAwakeAbove is mayBeAwake with no upper bound.
@@ -64,11 +65,20 @@ func (as *addresses) mayBeAwakeAbove(l *liveSession, e session.Epoch) bool {
 	return as.mayBeAwake(l, e, math.MaxUint32)
 }
 
-func (as *addresses) noteDrop(d drop) {
+// withdrawn returns the withdrawn grants that a phone may be using. A shard whose log stands still goes on serving them, so it must hear
+// of a bar or of new keys as an owner does.
+func (as *addresses) withdrawn(l *liveSession) []session.Grant {
+	if !as.AtLevel(level.V6) {
+		return nil
+	}
+	return as.awaited[l.address].grants
+}
+
+func (as *addresses) noteDrop(shard session.ShardID, d drop) {
 	w := as.awaited[d.address]
 	w.drops++
 	if d.grant != 0 {
-		w.grants = append(w.grants, d.grant)
+		w.grants = append(w.grants, session.Grant{Target: shard, Epoch: d.grant})
 	}
 	as.awaited[d.address] = w
 }
@@ -79,7 +89,7 @@ func (as *addresses) stopAwaiting(h *holder, upTo stream.Position, left *quota.L
 		left.Change()
 		d := h.dropping[0]
 		w := as.awaited[d.address]
-		if i := slices.Index(w.grants, d.grant); i >= 0 {
+		if i := slices.Index(w.grants, session.Grant{Target: h.shard, Epoch: d.grant}); i >= 0 {
 			w.grants = slices.Delete(w.grants, i, i+1)
 		}
 		w.drops--
@@ -112,7 +122,7 @@ func (as *addresses) codeAwaited(c *wire.Codec) {
 		}
 		wire.List(c, &h.dropping, (*drop).code)
 		for i := 0; c.Reading() && i < len(h.dropping); i++ {
-			as.noteDrop(h.dropping[i])
+			as.noteDrop(h.shard, h.dropping[i])
 		}
 	}
 	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(as.awaited)), func(a session.Address) bool { return !as.awaited[a].retired })

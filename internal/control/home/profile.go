@@ -5,6 +5,7 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"slices"
 )
 
 // profiles derives from a subscriber's row what a core needs to serve it, and feeds that to the cores that have its session.
@@ -19,6 +20,7 @@ type profiles struct {
 	bundles     *bundles
 	anyPending  func(*subscriber) bool // of its holds
 	remainder   func(*subscriber) session.Remainder
+	withdrawn   func(*liveSession) []session.Grant
 
 	refresh refresh
 }
@@ -64,10 +66,19 @@ func (pr *profiles) pastAllowance(sub *subscriber) bool {
 	return tariff.SlowedBitsPerS != 0 && (sub.month != 0 || tariff.AllowanceBytes == 0) && pr.bundles.expiring(sub) == 0
 }
 
-// newProfile raises the version and tells the owner and the grantee.
+// newProfile raises the version and tells every core that may be serving the session.
 func (pr *profiles) newProfile(sub *subscriber) {
 	sub.version++
 	pr.feedProfile(sub)
+	l, told := pr.sessions.Get(sub.latest), pr.coresWithProfile(sub)
+	if l == nil || l.terminated {
+		return
+	}
+	for _, g := range pr.withdrawn(l) {
+		if !slices.Contains(told[:], g.Target) {
+			pr.feedProfileTo(g.Target, sub)
+		}
+	}
 }
 
 // reprofile follows a change that the calendar or the bill has made. If the profile differs, chores feed it to the cores, as fast as each takes them.

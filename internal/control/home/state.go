@@ -83,6 +83,7 @@ func (s *State) makeParts(streams *stream.Set) {
 	}
 	s.bundles = &bundles{}
 	s.profiles = &profiles{
+		withdrawn:  func(l *liveSession) []session.Grant { return s.Addresses.withdrawn(l) },
 		anyPending: func(sub *subscriber) bool { return s.Holds.anyPending(sub) },
 		remainder:  func(sub *subscriber) session.Remainder { return s.Holds.remainder(sub) },
 		env:        &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, plans: s.Plans, bundles: s.bundles,

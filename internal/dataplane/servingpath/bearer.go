@@ -129,7 +129,14 @@ func (p *Path) leased(b *bearer) bool {
 // withhold follows a recall that has come ahead of the log. The session is treated as if its lease had ended, until the log
 // has stopped it. The phone gets no proof of a surrender before that, since another replica may still serve it.
 func (p *Path) withhold(r session.Ref) {
-	if b := p.bearers.Get(r.ID); b != nil && b.Epoch == r.Epoch && b.Phase <= session.Serving {
+	b, every := p.bearers.Get(r.ID), r.Epoch == session.EveryEpoch
+	if b == nil {
+		return
+	}
+	if every && b.Spare != nil { // the phone could wake that too
+		b.change().Spare = nil
+	}
+	if (every || b.Epoch == r.Epoch) && b.Phase <= session.Serving {
 		p.save(b)
 		b.lease = new(mono.Time)
 	}

@@ -92,26 +92,62 @@ func TestABarDoesNotWaitForALogThatStandsStill(t *testing.T) {
 	})
 }
 
+func (s scene) replaceKeysInTime(a, b *subscriber, survivor *node) {
+	s.stopsInTime(a, b, survivor, func() {
+		ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, K: [16]byte{9}, Terms: admin.ReplaceKeys}}})
+	})
+}
+
+// stopsInTime demands that a change stops a caller, though the survivor's log stands still.
+func (s scene) stopsInTime(a, b *subscriber, survivor *node, change func()) {
+	a.mayLoseSession = true
+	applied, before := survivor.status().Applied, s.now
+	s.run(second)
+	s.require(s.heardBytes(a, b, before) > 0, "the call has not gone on")
+	change()
+	s.run(5 * second)
+	due := s.now
+	s.run(2 * second)
+	s.require(survivor.status().Forwarding && survivor.status().Applied == applied, "the log has not stood still")
+	s.run(20 * second)
+	s.require(survivor.status().Applied > applied, "the log has not gone on")
+	s.require(s.heardBytes(a, b, due) == 0, "it has sent %d bytes more", s.heardBytes(a, b, due))
+}
+
 func TestNewKeysDoNotWaitForALogThatStandsStill(t *testing.T) { // bug 2700
 	stage(t, "", 6, longLease(), func(s scene) {
 		a, b := s.attached(planeA), s.attached(planeA)
-		a.mayLoseSession = true
 		s.converse(a, b, voiceFlow)
 		s.run(second)
 		survivor := s.returnsAsAnotherDies(planeA)
 		s.run(s.between(second, 8*second))
-		applied, before := survivor.status().Applied, s.now
-		s.run(second)
-		s.require(s.heardBytes(a, b, before) > 0, "the call has not gone on")
-		ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, K: [16]byte{9}, Terms: admin.ReplaceKeys}}})
-		s.run(5 * second)
-		due := s.now
-		s.run(2 * second)
-		s.require(survivor.status().Forwarding && survivor.status().Applied == applied, "the log has not stood still")
-		s.run(20 * second)
-		s.require(survivor.status().Applied > applied, "the log has not gone on")
-		s.require(s.heardBytes(a, b, due) == 0, "the old SIM has sent %d bytes more", s.heardBytes(a, b, due))
+		s.replaceKeysInTime(a, b, survivor)
 	})
+}
+
+// wakesItsGrantInAStall has a caller renounce its core for planeA, whose log stands still, so that the home hears nothing of that.
+// Its move was to open after a while. It returns once that has passed, if it is soon.
+func (s scene) wakesItsGrantInAStall(opensIn time.Duration) (a, b *subscriber, survivor *node) {
+	a, b = s.attached(planeB), s.attached(planeA)
+	s.converse(a, b, voiceFlow)
+	s.run(second)
+	s.stageGrantFor(a, planeA, opensIn)
+	survivor = s.returnsAsAnotherDies(planeA)
+	s.run(second)
+	s.move(a, 0, planeA)
+	s.run(9 * second)
+	return a, b, survivor
+}
+
+// Bugs 2910 and 2912. The home takes the core that the phone has left for its owner, and withdraws the grant once the move has passed.
+func TestAPhoneIsStoppedThatHasWokenItsGrantWhereTheLogStandsStill(t *testing.T) {
+	for name, opensIn := range map[string]time.Duration{"open": time.Minute, "withdrawn": 8 * second} {
+		stage(t, "new keys/"+name, 2, longLease(), func(s scene) { s.replaceKeysInTime(s.wakesItsGrantInAStall(opensIn)) })
+		stage(t, "bar/"+name, 2, longLease(), func(s scene) {
+			a, b, survivor := s.wakesItsGrantInAStall(opensIn)
+			s.stopsInTime(a, b, survivor, func() { s.edit(a, admin.Change{Action: admin.Bar}) })
+		})
+	}
 }
 
 func TestALongLeaseShowsABarThatNeverArrives(t *testing.T) {

@@ -112,8 +112,10 @@ func (s scene) edit(sub *subscriber, ch admin.Change) {
 }
 
 // stageGrant has the subscriber's core stage a grant for a move that is a minute away.
-func (s scene) stageGrant(sub *subscriber, to session.CoreID) {
-	s.announce(sub.cover[0].core, to, sub.cell, time.Minute, 2*second)
+func (s scene) stageGrant(sub *subscriber, to session.CoreID) { s.stageGrantFor(sub, to, time.Minute) }
+
+func (s scene) stageGrantFor(sub *subscriber, to session.CoreID, opensIn time.Duration) {
+	s.announce(sub.cover[0].core, to, sub.cell, opensIn, 2*second)
 	s.within(5*second, "a grant is staged", func() bool {
 		return ask(s.world, s.topology.ServingShard(to, sub.handset.session), admin.Inspect{Session: sub.handset.session}).State == "staged"
 	})
