@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -40,6 +41,8 @@ type edgeNode struct {
 	counted  []*counter       // of every context since the machine was last lost
 	up, down link             // its radio, to and from its core
 	refuges  []session.CoreID // the cores that its UEs have been due at or from, whose radios it may use too
+
+	sparesEndBy time.Duration // those of the handovers that it had prepared when it was last lost
 }
 
 // ueContext is one UE at one edge.
@@ -128,6 +131,7 @@ func (e *edgeNode) tookStep() {
 func (e *edgeNode) kill() {
 	e.w.log("edge %v is killed", e.id)
 	e.w.mark("an edge dies")
+	e.sparesEndBy = e.w.now + spareLimit
 	for _, s := range e.w.subscribers {
 		if e.proxy.Holds(s.handset.session) {
 			s.lostWithEdge = s.handset.session

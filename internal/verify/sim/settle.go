@@ -17,6 +17,8 @@ const (
 	// serviceLimit covers a recovery, an election, a lease that runs out, and a phone's slowest retry.
 	serviceLimit = 30 * second
 	restLimit    = 20 * second
+	// A source that is lost cancels nothing, and its UE may yet come. Its target awaits that for 30 s, and the spare lasts for 5 s more.
+	spareLimit = 38 * second
 )
 
 var pingFlow = flow{bytes: 40, every: 200 * ms}
@@ -73,42 +75,52 @@ func (w *world) poolIsFull(home session.ShardID) bool {
 
 // demandRest waits until nothing is in transit, and then checks the books.
 func (w *world) demandRest() {
-	var waiting string
-	atRest := func() bool {
-		waiting = w.unrest()
-		return waiting == ""
-	}
-	if !w.await(restLimit, atRest) {
-		w.fail("progress", "%s", waiting)
-	}
+	w.awaitRest()
 	w.checkBills()
-	if !w.await(restLimit, atRest) {
-		w.fail("progress", "%s", waiting)
-	}
+	w.awaitRest()
 	w.checkAgreement()
 }
 
-// unrest says what is still in transit.
-func (w *world) unrest() string {
+func (w *world) awaitRest() {
+	var waiting string
+	var onlySpares bool
+	atRest := func() bool {
+		waiting, onlySpares = w.unrest()
+		return waiting == ""
+	}
+	if w.await(restLimit, atRest) {
+		return
+	}
+	var sparesEndBy time.Duration
+	for _, e := range w.edges {
+		sparesEndBy = max(sparesEndBy, e.sparesEndBy)
+	}
+	if !onlySpares || w.now >= sparesEndBy || !w.await(sparesEndBy-w.now, atRest) {
+		w.fail("progress", "%s", waiting)
+	}
+}
+
+// unrest says what is still in transit, and whether that is only spare grants.
+func (w *world) unrest() (what string, onlySpares bool) {
 	var sessions, parked, anchored, serving, staged, granted int
 	for _, g := range w.gateways {
 		if g.gateway == nil || g.stopping || !g.gateway.Saved() {
-			return fmt.Sprintf("%v has byte counts to save", g.id)
+			return fmt.Sprintf("%v has byte counts to save", g.id), false
 		}
 	}
 	for _, h := range w.handsets {
 		if h.served && h.beam != nil && h.beam.Unsaved(0) {
-			return fmt.Sprintf("%v has byte counts to save", h)
+			return fmt.Sprintf("%v has byte counts to save", h), false
 		}
 	}
 	for _, e := range w.edges {
 		if !e.proxy.Saved() {
-			return fmt.Sprintf("edge %v has byte counts to save", e.id)
+			return fmt.Sprintf("edge %v has byte counts to save", e.id), false
 		}
 	}
 	for _, n := range w.nodes {
 		if !n.life.shard.ReadingsSaved() {
-			return fmt.Sprintf("%v has byte counts to save", n.id)
+			return fmt.Sprintf("%v has byte counts to save", n.id), false
 		}
 	}
 	var first admin.NodeStatus
@@ -120,14 +132,14 @@ func (w *world) unrest() string {
 			serving, staged, granted = serving+st.Serving, staged+st.Staged, granted+st.Granted
 		}
 		if !st.Forwarding || st.Applied != first.Applied || st.Released+st.OutboxRecords+st.UnrecordedAccounts+st.FeedBacklog > 0 {
-			return fmt.Sprintf("%v is not at rest: %+v", n.id, st)
+			return fmt.Sprintf("%v is not at rest: %+v", n.id, st), false
 		}
 	}
 	if anchored != sessions || serving != sessions-parked || staged != granted {
 		return fmt.Sprintf("the homes have %d sessions, %d of them parked; %d are anchored, %d served, %d granted and %d staged",
-			sessions, parked, anchored, serving, granted, staged)
+			sessions, parked, anchored, serving, granted, staged), anchored == sessions && serving == sessions-parked && staged > granted
 	}
-	return ""
+	return "", false
 }
 
 // checkAgreement compares the state of replicas that have applied the same entries.
