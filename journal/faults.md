@@ -1067,5 +1067,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2791 | [After its own stall an edge took its core for deaf, and all its calls fled](an-edge-that-falls-behind.md) | Fixed | `TestACoreIsDeafOnlyToWhatHasLeft` |
 | 2792 | [Members that both kept stalling kept taking over from each other](an-edge-that-falls-behind.md) | Fixed | `TestMembersThatBothKeepStallingDoNotTakeTurns` |
 | 2793 | [Calls' handovers waited seconds behind those of other UEs](an-edge-that-falls-behind.md) | Fixed | `TestStarvedEdges` |
-| 2910 | [A phone that had woken its grant at a shard whose log stood still](verdicts-of-the-release.md#second-readings) was not stopped by new keys: the recall went to the core that it had left. It sent to other phones until that log moved. | Fixed: the holders of its grants are told too | `TestAPhoneIsStoppedThatHasWokenItsGrantWhereTheLogStandsStill` |
-| 2912 | [Nor did a bar stop such a phone, once its home had withdrawn that grant](verdicts-of-the-release.md#second-readings) | Fixed: a change goes also to a shard that has yet to confirm the withdrawal | The same |
+| 2910 | A phone that had woken its grant at a shard whose log stood still was not stopped by new keys: the recall went to the core that it had left. It sent to other phones until that log moved. | Fixed: the holders of its grants are told too | `TestAPhoneIsStoppedThatHasWokenItsGrantWhereTheLogStandsStill` |
+| 2912 | Nor did a bar stop such a phone, once its home had withdrawn that grant | Fixed: a change goes also to a shard that has yet to confirm the withdrawal | The same |
+| 2913 | A successor forgot that a UE was due at its standby edge, and replaced that copy with a sealed one, from which no late UE is paged | Fixed: the record says so | Seed 200502 of `TestEdgeSeeds` |

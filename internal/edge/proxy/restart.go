@@ -41,6 +41,7 @@ type ownRecord struct {
 	imsi   session.IMSI
 	phase  phase   // if it is closing and has no data, its session is to end too
 	copyAt attempt // its standby, if that has been sent a checkpoint
+	isDue  bool    // there
 	moveRecord
 }
 
@@ -49,6 +50,7 @@ func (r *ownRecord) Code(c *wire.Codec) {
 	c.Fixed(r.imsi[:])
 	wire.Int(c, &r.phase)
 	r.copyAt.code(c)
+	c.Bool(&r.isDue)
 	r.moveRecord.code(c)
 }
 
@@ -95,7 +97,7 @@ func (p *Proxy) keepTouched() {
 	for _, u := range p.touched {
 		if u.touched = false; p.find(u.id) != nil {
 			r := &p.described
-			*r = ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, u.copyAt(), p.describeMove(u)}
+			*r = ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, u.copyAt(), u.isDue && u.standsBy, p.describeMove(u)}
 			r.served = (u.phase == registering || u.phase == resident || u.phase == committing) && len(u.data) > 0
 			r.urgent = !r.served || r.isUnderWay()
 			p.record = wire.Append(p.record[:0], r)

@@ -235,7 +235,7 @@ func (p *Proxy) restore(l *left) {
 	}
 	u := restore(l, &own)
 	if u != nil {
-		u.standby, u.standsBy = own.copyAt, own.copyAt.target != 0
+		u.standby, u.standsBy, u.isDue = own.copyAt, own.copyAt.target != 0, own.isDue
 	}
 	switch {
 	case u == nil:

@@ -53,6 +53,9 @@ func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID, isDue bool) {
 	if u.standby.target == 0 && p.topology.CoreOfEdge(edge) != 0 {
 		u.standby = attempt{edge, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	}
+	if u.standsBy && u.isDue != isDue {
+		p.keepOwn(u)
+	}
 	u.isDue = isDue && u.standby.target != 0
 	p.setRefuge(u)
 	if !p.gathers(u) {
