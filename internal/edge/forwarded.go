@@ -1,9 +1,11 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
@@ -12,14 +14,15 @@ import (
 // The target's side of forwarding.go. The packets have been billed, and may be late behind a slow edge or link. So the target keeps
 // their way to the UE open: it ends no session ahead of them, and sends on the ordinary tunnel what a gNB has stopped waiting for.
 
-// forwardedWithin is how long a target waits for end markers, and longer while its source can pass any on. None comes its way
-// if the gNBs forward directly.
-const forwardedWithin = 2 * time.Second
+// A target waits for end markers for forwardedWithin, and longer while its source can pass any on. None comes its way if the gNBs forward
+// directly. A source that is far behind seems dead, so only forwardedAtMost ends the wait for a silent one.
+const forwardedWithin, forwardedAtMost = 2 * time.Second, 10 * time.Second
 
 // inflow is what a handover's target connection is still to be forwarded. A successor does not have it.
 type inflow struct {
 	sessions [session.NetworkCount]inflowTunnel
 	unmarked session.Networks // whose end markers have yet to come
+	since    mono.Time
 	timer    timer
 }
 
@@ -54,8 +57,9 @@ func (e *Edge) endInflowIn(c *connection, d time.Duration) {
 	if c.inflow == nil {
 		return
 	}
+	c.inflow.since = cmp.Or(c.inflow.since, e.now)
 	e.after(&c.inflow.timer, d, func() {
-		if c.inflow.unmarked != 0 && e.proxy.HearsSource(c.phone) {
+		if c.inflow.unmarked != 0 && e.proxy.HearsSource(c.phone) && e.now.Sub(c.inflow.since) < forwardedAtMost {
 			e.endInflowIn(c, drainWait)
 		} else if e.endInflow(c); c.hasItsUE() {
 			e.resume(c.ue)

@@ -1,7 +1,6 @@
 package edge_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -89,8 +88,17 @@ func TestASourceThatHasStalledWaitsForItsGNBsBacklog(t *testing.T) {
 
 // Bug 2547. The frame waits among the source's messages, and the last state does not. The target spends the rest of the credit meanwhile.
 func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
-	for _, late := range []time.Duration{second, 3 * second} {
-		t.Run(fmt.Sprint(late), func(t *testing.T) {
+	behind := func(r *rig) func() { return r.starve(r.b) }
+	silent := func(r *rig) func() {
+		r.a.blindUntil = r.Now().Add(20 * ms)
+		r.After(15*ms, func() { r.a.lossy = true })
+		return func() { r.a.lossy = false }
+	}
+	for name, c := range map[string]struct {
+		late   time.Duration
+		holdUp func(*rig) (end func())
+	}{"the target is behind": {second, behind}, "it is far behind": {3 * second, behind}, "the source seems dead": {4 * second, silent}} {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t, federation.Access{}, nil)
 			r.forwardData()
 			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 30 * 88})[0], r.a1)
@@ -99,17 +107,27 @@ func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
 				r.sendDown(p, p.Address, true)
 				r.wait(20 * ms)
 			}
-			r.After(195*ms, func() { r.After(late, r.starve(r.b)) })
 			r.strand(p, r.b1, true)
+			r.After(c.late, c.holdUp(r))
 			r.wait(100 * ms)
 			for address := p.Address; p.down.sent < 30; r.wait(20 * ms) {
 				r.sendDown(p, address, true)
 			}
-			r.Await(late+second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
+			r.Await(c.late+2*second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
 			r.require(len(p.down.heard) == 20, "it has heard %d frames", len(p.down.heard))
 			r.requireBilledAsHeard(p)
 		})
 	}
+}
+
+func TestAUEWhoseSourceHasDiedIsStillToldThatItsCreditHasEnded(t *testing.T) {
+	r, p, _ := conditionalCall(t, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})
+	r.commandEarly(p, r.b1, 100*ms)
+	r.wait(110 * ms)
+	r.a.kill()
+	r.awaitArrival(p, r.b1)
+	r.change(p, admin.Change{Action: admin.SetBalance})
+	r.Await(11*second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
 }
 
 // Bug 2730. The source gave up on the end marker, which waited in its socket behind the packet.

@@ -261,10 +261,10 @@ func (p *Proxy) awaitSource(u *ue) {
 	u.arrival.endsAt = p.wake(u, unansweredFor)
 }
 
-// HearsSource reports whether a UE has come from an edge that is in reach, and that may still Tell this one of it.
+// HearsSource reports whether a UE has come from an edge that may still Tell this one of it.
 func (p *Proxy) HearsSource(id UE) bool {
 	u := p.find(id)
-	return u != nil && u.arrival != nil && p.mesh.Reachable(u.arrival.source)
+	return u != nil && u.arrival != nil
 }
 
 // tendArrival forgets one that is over.
