@@ -85,13 +85,13 @@ func (c *Crowd) readDownlink(pkt *packet, ip []byte) bool {
 	return pkt.read(ip) && pkt.crowd == uint32(c.index) && uint32(pkt.to) < uint32(len(c.handsets)) && c.couldHaveSent(pkt)
 }
 
-// stray is when a gNB took a packet whose UE had left in a conditional handover, and under which stamp.
+// stray is when a gNB took a packet whose UE had left, and under which stamp.
 type stray struct {
 	at   mono.Time
 	from phone.Stamp
 }
 
-// Stray implements ran.Observer. Such a packet is delivered only if it reaches the target's ordinary tunnel, or its UE.
+// Stray implements ran.Observer. Unless it has been Taken, such a packet is delivered only if it reaches the target's ordinary tunnel, or its UE.
 func (c *Crowd) Stray(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch)) {
 	var pkt packet
 	if c.readDownlink(&pkt, ip) {

@@ -10,7 +10,7 @@ import (
 
 // A gNB that takes a packet has been delivered it, whatever its radio does. The one that the UE has left is no such gNB.
 func TestAStrayIsDeliveredOnceItsTargetOrItsUEHasIt(t *testing.T) {
-	for steps, want := range map[string]uint64{"s": 0, "st": 100, "sh": 100, "sth": 100, "stt": 100, "t": 100} {
+	for steps, want := range map[string]uint64{"s": 0, "st": 100, "sh": 100, "sth": 100, "stt": 100, "t": 100, "ts": 100, "tst": 100} {
 		s := newStage(t, storm)
 		c := s.crowd
 		c.totals.DataSent = 1

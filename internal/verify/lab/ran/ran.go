@@ -41,7 +41,7 @@ type Observer interface {
 	phone.Observer
 	// Taken is given each packet that a gNB takes from an edge, but for forwarded ones. stamp returns what it came under, given whose it is.
 	Taken(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
-	// Stray takes the place of that once the UE has left the gNB in a conditional handover.
+	// Stray is given each that it takes once the UE has left: see nr.GNB.OnStray.
 	Stray(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
 	// AssociationLost says that a gNB's has ended.
 	AssociationLost(now mono.Time)
