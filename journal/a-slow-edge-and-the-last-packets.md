@@ -18,7 +18,7 @@ A stray is billed at the source, and two edges must bring it to the target gNB. 
 
 | fault | cause | fix |
 |---|---|---|
-| 2547 | The last state goes in frames, and a stray among the edges' messages. After a cut those took up to 1.2 s. The target spent the rest of the credit meanwhile, and released the PDU session. | It releases none until the end marker has come, or the source can pass nothing more on. |
+| 2547 | The last state goes in frames, and a stray among the edges' messages. After a cut those took up to 1.2 s. The target spent the rest of the credit meanwhile, and released the PDU session. | It releases none until the end marker has come, or the source can pass nothing more on, for at most 10 s. A starved source seems dead, so asking the mesh was not enough. |
 | 2730 | The source gave up on the end marker after 500 ms, and closed its forwarding tunnels. The marker and the strays were waiting in its own socket. | It first reads N3 as far as the answer to one more Echo Request. |
 | 2731 | A target gNB closes its forwarding tunnel after 100 ms, and refused late data. | Each Error Indication stands for one more of the last packets, which goes on the ordinary tunnel. A clock would have left a pause between its reading and the send. |
 | 2732 | The lab's. A UE lost its radio link in a handover, and its target gNB had taken its strays. The lab asked that the UE hear them. | A gNB's taking is delivery, as for any other packet. |
