@@ -62,9 +62,11 @@ def regroup(a: argparse.Namespace, names: list[str], said: str) -> list[str]:
     worst = sorted((name for name in harm if name not in pods), key=lambda name: -harm[name])[: max(len(names) - a.least, 0)]
     others = [name for name in names if name not in pods and name not in harm]
     sick = [name for name in harm if name not in pods and name not in worst]
-    apart = (len(others) + len(sick)) // max(len(sick), 1)  # since a shard's replicas go on neighbours
+    # The ground's nodes are placed first, and each is needed by every pod. A shard's replicas go on neighbours.
+    first = len(others) // 2
+    apart = (len(others) - first + len(sick)) // max(len(sick), 1)
     for i, name in enumerate(sick):
-        others.insert(i * apart, name)
+        others.insert(first + i * apart, name)
     return pods + others
 
 
@@ -139,9 +141,9 @@ def main() -> int:
     keep(work, a.results / "run.tar.gz", 1000 * a.keep_kb, first)
     if first:
         digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} hosts\n"
-        if (work / "report.json").exists():
-            for command in ([sys.executable, Path(__file__).with_name("digest.py"), "--read", work], [roofline, "-where", work]):
-                digest += subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
+        for needs, command in (("report.json", [sys.executable, Path(__file__).with_name("digest.py"), "--read"]), ("history/timesheets", [roofline, "-where"])):
+            if (work / needs).exists():
+                digest += subprocess.run([*command, work], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
         (a.results / "digest.txt").write_text(digest)
         print(digest, end="")
     shutil.rmtree(work, ignore_errors=True)
