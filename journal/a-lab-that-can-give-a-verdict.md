@@ -105,6 +105,7 @@ This was written before pilot 4. One machine now shows [nobody busy, and no tail
 | Peak 1 | 01a34b28 | 65 | None | | | It was not played. Of 255 machines, 23 had 23 to 62% of their time stolen in the trial, and 8 of those were for pods. None stalled. |
 | Peak 2 | 01a34b28, with `--keep-sick` | 65 | Fail | 32,500 of 100,000 | 66; 22,479 | 284,691 UEs were stranded. It broke `single_owner` for 22 UEs, `stale_rejected` in 191 cases, `atomic_handover` in 16, and 1,573 bills. No address was doubled, and every bar took under 2 s. |
 | Pilot 4 | f67fcc4f | 65 | Fail | 0 of 5,000 | 30; 126 | Every promise held, and no UE was stranded. Beside the gap's bound it missed the storm's, with 10.65 s. See [its table](where-the-time-goes.md#the-pilot). |
+| Peak 3 | f67fcc4f | 65 | Fail | About a third | 123; 58,000 for the slowest 0.1% | It has no report: the script's limit of 530 s ended it as it checked the history. So no promise was judged, and these figures are the timesheets'. 92,722 idle UEs never moved, and 2.3 MB of 53 GB were not billed when the lab gave up. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
@@ -135,3 +136,25 @@ From now on the best large machines take the pods. A sick large one runs a node,
 
 None of this was replayed on one machine. One whose own host stole as much collapsed in the same way, at the dialling: see [the lab's own share](the-labs-own-share.md).
 The next peak needs machines whose time is not stolen, or an edge that needs half of today's.
+
+**Peak 3.** Hosts lost 15 to 19% of their time on average, and 25 failed the trial. The import took 117 s and the attaches 43. [Its table](where-the-time-goes.md#the-peak) shows that the last machines were nearly all robbed ones.
+Of 104,878 handovers of calls, 32,817 had a silence of over 300 ms:
+
+| stolen from the pod | pods | handovers | with such a silence |
+|---|---|---|---|
+| Under 5% | 13 | 22,726 | 1,313 |
+| 5 to 10% | 13 | 22,720 | 4,780 |
+| 10 to 20% | 16 | 27,973 | 5,009 |
+| Over 20% | 18 | 31,459 | 21,715 |
+
+The quiet pods' troubles are of four kinds. Each was found by what coincides in the timesheets and the flight records, and none has been replayed.
+
+| what | seen with | likely cause |
+|---|---|---|
+| Every pod had 1,340 or more of its 12,500 idle moves late | All 3,600 unmoved UEs that were examined, from nine quiet pods, are of two home shards. Their leaders' hosts lost 52 and 17%. Both stayed busy for 36 s after the window. | Each move needs a secret that its home's leader logs within the window, and a slow leader does not hand over. |
+| 92,722 of those never moved | The homes were idle again after about a minute. | An edge forgets a window 15 s after it has closed, and the lab stops probing at 38 s. On one machine, with a home paused for 35 s and probes that went on, all 300 UEs moved. |
+| 4,151 silences in three pods that lost only 6 to 8% | Their edges were in overlong turns for half of the storm. Each ran on one processor and was queued for 1.5, though the host was a quarter idle. | Not found. |
+| 170 to 310 silences in each of eight pods, of up to 13 s | A shard that anchors their calls had one replica that lost about half its time. Its sound replicas then dropped 3,000 to 219,000 packets for want of a place. | Admission at the anchor refuses calls that are already under way. |
+
+**The script had put the sick machines evenly among all nodes,** and so one that had lost 33% in its trial led the largest home's first shard. Every pod needs every home, so they now go to the planes.
+The ground's machines of 3 processors were up to 94% used, of which the network's tunnel took about 1.3 processors.

@@ -51,7 +51,7 @@ Just after a frame, the first one to be held up is 20 ms later. Downlink to the 
 | That, a piece of signalling in every turn, more for a pressed loop, and stale packets dropped | EPYC, five seeds: no call dropped, but up to 3% of the frames were, and the p99.9 was 98 to 161 ms. One seed stranded 205 UEs. |
 | Signalling waits while packets are behind, but for an eighth of the time | EPYC: 60, 70 and 50 ms, and a dozen frames lost. Its host was calmer too. |
 | The same, when the Xeon ran at 0.6 of its speed | One run kept its calls and stranded 7,151 UEs. Two collapsed. |
-| A quarter, once signalling has been behind for 2 s | Chosen, on thin evidence. At two thirds of the Xeon's speed: 0 and 3 calls dropped, and 0 and 7,362 UEs stranded. See [performance.md](../docs/performance.md#an-edge). |
+| A quarter, once signalling has been behind for 2 s | Chosen, on thin evidence. At two thirds of the Xeon's speed: 0 and 3 calls dropped, and 0 and 7,362 UEs stranded. See [earlier figures](earlier-figures.md#an-edge-without-mirror-or-lanes). |
 
 **It still collapses.** With 7,625 calls, or on a host that is short of processors, every call drops and thousands of sessions are lost.
 Dropping the downlink unread works only up to a point: in that run the core stopped sending to phones that acknowledged too little, for up to 20 s.

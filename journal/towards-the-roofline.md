@@ -1,6 +1,6 @@
 # Towards the roofline
 
-**Problem.** A call cost three to four times its floor. The aim was 0.6 of cd0bc24's processor time for nodes, and 0.5 for crowds and gateways, with 1 ms more delay at most. **Both were missed:** [performance.md](../docs/performance.md#the-roofline) has the figures.
+**Problem.** A call cost three to four times its floor. The aim was 0.6 of cd0bc24's processor time for nodes, and 0.5 for crowds and gateways, with 1 ms more delay at most. **Both were missed:** [the figures](earlier-figures.md#release-060).
 
 ## How it was measured
 

@@ -114,6 +114,49 @@ Processor-seconds in 30 s: edges 150, for a floor of 21.5; nodes 145, for a floo
 
 Here too no machine is late, and the pods are 40% idle. But the idle moves fell 2 s behind their schedule, and so missed the window. In the slowest gaps the commit takes 56 ms, against 13 to 22 on one machine.
 
+### The peak
+
+`standard-peak`, seed 65, at f67fcc4f. A million UEs had 10 s to move. What is undone counts as finished when the record ended, 216 s after the storm began. So those columns' shares are mostly of an idle federation, and the N2 handovers' show the storm best.
+
+Hosts: 252. Processors: 1096. The run has no report.
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | bills |
+|---|---|---|---|---|---|---|
+| Begins at, s | -74.9 | -1.6 | 14.0 | 14.0 | 24.0 | 30.0 |
+| Units | 998987 | 2997977 | 249699 | 749288, 92722 undone | 791139, 132055 undone |  |
+| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 14.7/26.2/42.8 | 5.6/8.1/14.2 | 3.0/6.1/83.7 | 8.2/215.7/215.8 | 3.9/205.8/205.8 |  |
+| **Machines done:** half/90%/last, s | 28.9/36.1/42.8 of 180 | 9.3/9.5/14.2 of 120 | 43.1/63.3/83.7 of 179 | 43.3/215.7/215.8 of 180 | 205.7/205.7/205.8 of 60 | 198.7/200.4/200.4 of 192 |
+| One request: typical/slowest 1%, ms | 407/1368 |  | 109/1124 | 35/167 | 536/6144 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 9/15/0/23/54 | 27/24/0/18/31 | 14/17/0/15/54 | 7/12/0/16/65 | 6/11/0/16/67 | 5/11/0/16/68 |
+| Other hosts, likewise | 6/19/5/19/51 | 14/30/2/17/36 | 8/18/1/15/59 | 5/13/0/14/68 | 4/12/0/14/70 | 4/11/0/14/71 |
+| Edges, processors: computing/kernel/disk/queued | 27.3/25.5/1.0/26.5 | 73.2/28.0/0.7/117.8 | 44.8/21.4/0.4/60.7 | 22.6/15.8/0.1/23.7 | 19.1/15.1/0.1/16.6 | 17.1/14.7/0.1/11.6 |
+| Nodes, likewise | 29.3/25.1/85.0/43.1 | 65.5/34.0/39.3/91.7 | 35.0/19.4/16.9/38.8 | 20.1/13.5/7.5/19.6 | 17.3/12.3/6.2/15.3 | 15.6/11.7/5.6/13.3 |
+| The lab and its gateways, likewise | 21.9/20.0/0.0/32.5 | 57.2/25.4/0.0/107.6 | 26.6/14.3/0.0/51.6 | 13.3/9.8/0.0/22.5 | 11.1/9.1/0.0/16.8 | 9.5/8.6/0.0/13.0 |
+| Busiest edge, %: processor/its top thread/asleep | 53/23/10 | 99/24/0 | 82/28/0 | 54/22/15 | 55/22/15 | 55/22/17 |
+| Busiest node, likewise | 79/27/2 | 91/63/5 | 95/27/22 | 48/16/46 | 45/15/48 | 43/15/49 |
+| **The last,** and why | node5: 80% stolen, 72% queued, 84% busy | node149: 84% stolen, 87% queued, 93% busy | node33: 58% stolen, 84% busy | node21: 56% stolen | no tail: 60% stolen | no tail: 62% stolen, 49% queued |
+| The last tenth, and why | of 18: 4 busy, 10 queued, 17 stolen, 1 waiting | of 12: 2 busy, 2 queued, 6 stolen, 6 waiting | of 18: 3 busy, 2 kill, 1 queued, 12 stolen, 2 the work, 5 waiting | of 18: 2 kill, 18 stolen | of 6: 6 stolen | of 20: 5 queued, 18 stolen, 2 waiting |
+
+| 104878 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 123.1 | 35069.5 | 58000.5 |
+| Downlink: last frame until the UE leaves | 5.3 | 5649.5 | 7337.1 |
+| Retune | 5.9 | 14.6 | 13.5 |
+| Retuned until the target commits | 18.2 | 270.4 | 256.2 |
+| Downlink: commit until the first frame | 3.9 | 1907.7 | 1661.0 |
+| Uplink: the frames' phase, and a longer path | 7.3 | 14147.7 | 24247.7 |
+| A silence at another time, or an unfinished move | 102.5 | 13099.6 | 24505.0 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 38% | 64% | 80% |
+| Between two UEs | 9% | 17% | 19% |
+| To a ground core | 0% | 0% | 0% |
+| As a fault struck | 30% | 99% | 100% |
+| Stolen from its host just then | 14% | 64% | 69% |
+
+**Here it is the tail, and the tail is slower machines.** Half of the idle moves were done in 8.2 s, as on one machine. Of the last tenth of the machines, nearly all were robbed of time in every phase but staging. Nothing moves work off such a machine: not a home's leader, and not an edge.
+[The list of runs](a-lab-that-can-give-a-verdict.md#the-runs) traces the drops.
+
 ## How it is counted
 
 - **A machine** is a process in a run on one host, and otherwise a host. It has finished a phase with the last UE that it served, or whose answer it gave. Staging and bills are polled at the nodes, five times a second.

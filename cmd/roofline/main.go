@@ -3,6 +3,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ func run(out io.Writer, turn time.Duration, where bool, dirs []string) error {
 	}
 	reports := make([]check.Report, len(dirs))
 	for i, dir := range dirs {
-		if err := readReport(filepath.Join(dir, "report.json"), &reports[i]); err != nil {
+		if err := readReport(filepath.Join(dir, "report.json"), &reports[i]); err != nil && (!where || !errors.Is(err, os.ErrNotExist)) {
 			return err
 		}
 	}

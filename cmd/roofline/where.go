@@ -25,21 +25,28 @@ func printWhere(out io.Writer, c roofline.Costs, turn time.Duration, dirs []stri
 		if err != nil {
 			return err
 		}
-		r, processors := &reports[i], 0
-		for _, s := range sheets {
-			processors += s.Processors
-		}
-		load := edgeLoad(r)
-		load.Batched = true
-		packets, procedures := c.EdgesFloor(load)
-		nodes := c.Floor(nodeLoad(r, turn)).Total() * callSeconds(r) / 1e6
-		_, err = fmt.Fprintf(out, "%s, seed %d, hosts: %d, processors: %d. Verdict: %s. Calls dropped: %d of %d. Gap: %.1f ms, and %.1f at its p99.9. Longest storm: %.1f s.\n"+
-			"Processor-seconds in %.0f s: edges %.0f, for a floor of %.1f; nodes %.0f, for a floor of %.1f; the lab %.0f.\n\n%s",
-			r.Scenario, r.Seed, len(sheets), processors, r.Verdict, r.Calls.Dropped, r.Calls.Count, r.VoiceGapMs.P50, r.VoiceGapMs.P999, r.StormS.Max,
-			r.RunForS, r.Cost.EdgeCPUSeconds, packets+procedures, r.Cost.NodeCPUSeconds, nodes, r.Cost.CrowdCPUSeconds, timesheet.Table(sheets, floors))
-		if err != nil {
+		if _, err := io.WriteString(out, outcome(c, turn, &reports[i], sheets)+"\n\n"+timesheet.Table(sheets, floors)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func outcome(c roofline.Costs, turn time.Duration, r *check.Report, sheets []*timesheet.Sheet) string {
+	processors := 0
+	for _, s := range sheets {
+		processors += s.Processors
+	}
+	hardware := fmt.Sprintf("Hosts: %d. Processors: %d.", len(sheets), processors)
+	if r.Scenario == "" {
+		return hardware + " The run has no report."
+	}
+	load := edgeLoad(r)
+	load.Batched = true
+	packets, procedures := c.EdgesFloor(load)
+	nodes := c.Floor(nodeLoad(r, turn)).Total() * callSeconds(r) / 1e6
+	return fmt.Sprintf("%s, seed %d. %s Verdict: %s. Calls dropped: %d of %d. Gap: %.1f ms, and %.1f at its p99.9. Longest storm: %.1f s.\n"+
+		"Processor-seconds in %.0f s: edges %.0f, for a floor of %.1f; nodes %.0f, for a floor of %.1f; the lab %.0f.",
+		r.Scenario, r.Seed, hardware, r.Verdict, r.Calls.Dropped, r.Calls.Count, r.VoiceGapMs.P50, r.VoiceGapMs.P999, r.StormS.Max,
+		r.RunForS, r.Cost.EdgeCPUSeconds, packets+procedures, r.Cost.NodeCPUSeconds, nodes, r.Cost.CrowdCPUSeconds)
 }
