@@ -3,6 +3,8 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"baton/internal/model/session"
 )
 
 // edgePair returns the edges of two planes, 15 ms apart.
@@ -77,5 +79,20 @@ func TestEdgesWhoseTurnsWaitStillYieldToARealQueue(t *testing.T) {
 	rate := urgentRate(n, a, b)
 	if t.Logf("%.1f MB/s, and a queue of up to %v", rate, longest); rate < 1 || longest > 100*ms {
 		t.Error("it does not keep to the link's rate")
+	}
+}
+
+// Fault 2794. A busy edge's acks can come long after its reports.
+func TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer(t *testing.T) {
+	n, a, b := edgePair(t)
+	link := n.link(a.id.Core(), b.id.Core())
+	link.bitsPerS, link.queue = 50e6, time.Second
+	urgentRate(n, a, b)
+	pacer, acks := &a.peer(b.id).streams.pacer, &b.peer(a.id).streams.in[Urgent]
+	before, resent := pacer.window, a.count[segmentsResent]
+	b.onMessage = func(session.NodeID, []byte) { acks.unacked = 0 }
+	n.run(time.Second)
+	if a.count[segmentsResent] == resent || pacer.window < before/3 {
+		t.Errorf("it has resent %d segments, and its window has gone from %d to %d", a.count[segmentsResent]-resent, before, pacer.window)
 	}
 }

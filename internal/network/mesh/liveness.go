@@ -212,7 +212,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 		m.salvageFrom(now, p, old)
 	}
 	if t.primary != old && p.streams != nil {
-		p.streams.forgetBase()
+		p.streams.changeRoute(now, old, t.primary)
 		if old != t.direct() && !t.answers(old) { // its relay may be dead, and behind a long queue the timeout outlasts a leader's patience
 			p.streams.out[Urgent].findLosses(now, 0, mono.Never)
 		}

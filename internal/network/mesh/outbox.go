@@ -213,7 +213,12 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 	s, o, r := p.streams, &p.streams.out[lane], p.table.primary
 	timeout := max(r.roundTrip, r.lastSample)*9/8 + resendMargin
-	s.note(0, o.findLosses(now, timeout, r.echoed))
+	if r.loss.lately(outdated) {
+		s.note(0, o.findLosses(now, timeout, r.echoed))
+	} else { // the reports count every datagram, so a segment that seems lost is probably late, or has taken the last route
+		timeout += p.table.lateness.Lately(now)
+		o.findLosses(now, timeout, r.echoed)
+	}
 	next := mono.Never
 	for o.lost.len > 0 || o.waiting.len > 0 && o.segments.len < maxUnacked {
 		next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight)

@@ -87,10 +87,15 @@ func newPacer(near bool) pacer {
 	}
 }
 
-func (p *pacer) forgetBase() {
+// changeRoute starts afresh, but for the window of a route that has only just been left, and has lost nothing. That was a stall.
+func (p *pacer) changeRoute(now mono.Time, from, to *route) {
+	from.window, from.leftAt = p.window, now
 	p.base, p.nextBase, p.least = unmeasured, unmeasured, unmeasured
 	p.wayOut, p.nextWayOut = unmeasured, unmeasured
 	p.window = min(p.window, max(rushWindow, p.floor))
+	if within(now, to.leftAt, maxRoundTrip) && !to.loss.lately(maxRoundTrip) {
+		p.window = max(p.window, to.window)
+	}
 }
 
 // note counts segments that have arrived or been lost.

@@ -65,6 +65,8 @@ type route struct {
 	fullAt     mono.Time        // when it was last seen to be full
 	thinAt     mono.Time        // and to have built up a long queue
 	lostAt     mono.Time        // if silent: when the first unanswered datagram left
+	leftAt     mono.Time        // when it last ceased to be the primary,
+	window     int              // and the pacer's then
 	marks      queue[mono.Time] // when unanswered datagrams left
 
 	// roundTrip is the least sample of this step and the last, so that a few slow answers delay no verdict.
