@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
+
+	cache "baton/internal/base/memory"
 )
 
 // Memory outlives a process. An edge's has its UEs' keys, so nobody else may read it.
@@ -88,10 +90,18 @@ func classFor(entryBytes offset) int {
 	return max(bits.Len32(uint32(blockHeader+entryBytes-1)), leastClass)
 }
 
+// prefetch fetches the start of a block. publish would wait for that line, and for every store before it.
+func (b *blocks) prefetch(block offset) { cache.PrefetchBytes(b.bytes[block:][:1<<leastClass]) }
+
+// takenAhead is how many takes before its own a free block is fetched.
+const takenAhead = 2
+
 // take returns a free block.
 func (b *blocks) take(class int) offset {
 	if free := b.free[class]; len(free) > 0 {
-		b.free[class] = free[:len(free)-1]
+		if b.free[class] = free[:len(free)-1]; len(free) > takenAhead {
+			b.prefetch(free[len(free)-1-takenAhead])
+		}
 		return free[len(free)-1]
 	}
 	block := b.top

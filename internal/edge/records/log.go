@@ -55,6 +55,7 @@ type log struct {
 	segments   []segment // the oldest first
 	bytes      int
 	end, limit offset   // of the entries in the newest, and of its room
+	settling   []offset // room for dropSegment
 	latest     []uint64 // a bit for each place at which an entry may begin: it is in the log, and the index names it
 }
 
@@ -132,12 +133,22 @@ func (s *Store) dropSegment() {
 	l := &s.log
 	oldest := l.segments[0].block
 	end := oldest + s.sizeOf(oldest)
+	l.settling = l.settling[:0]
 	for word := oldest / bytesPerWord; word <= (end-1)/bytesPerWord && int(word) < len(l.latest); word++ {
 		for left := l.latest[word]; left != 0; left &= left - 1 {
 			if entry := word*bytesPerWord + offset(bits.TrailingZeros64(left))*entryHeader; entry >= oldest && entry < end {
-				s.settle(entry)
+				l.settling = append(l.settling, entry)
+				cache.PrefetchBytes(s.bytes[entry:][:entryHeader])
 			}
 		}
+	}
+	for _, entry := range l.settling {
+		h := s.headAt(entry)
+		s.index[h.kind].Prefetch(s.word(entry+idAt) + 1)
+		cache.PrefetchBytes(s.bytes[entry:][:h.entryBytes()])
+	}
+	for _, entry := range l.settling {
+		s.settle(entry)
 	}
 	l.segments, l.bytes = l.segments[1:], l.bytes-int(end-oldest)
 	s.publish(firstAt, uint64(l.segments[0].block))

@@ -179,6 +179,7 @@ func (s *Store) enter(c change, written uint32) {
 	p := s.index[c.kind].At(c.id + 1)
 	if p.entry != 0 && !s.log.forget(p.entry) {
 		s.dying = append(s.dying, p.entry-blockHeader)
+		s.prefetch(p.entry - blockHeader)
 	}
 	if c.deletes {
 		s.index[c.kind].Delete(c.id + 1)
