@@ -19,6 +19,7 @@ type mirror struct {
 	stream   uint64
 	received uint64
 	missing  bool
+	left     uint64 // the last turn whose packets are known to have gone
 	spurns   bool   // it takes the active member for silent, and so gives it no fresh answer
 	pending  []byte // the part of an item that has come
 	decoder  decoder
@@ -56,7 +57,10 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 	if p.stream != r.stream {
 		*r = mirror{stream: p.stream}
 	}
-	m.link.hurry()
+	if len(data) > 0 || p.position > r.received || p.left == r.left && p.leaving.turn == 0 { // word of what has left needs no answer
+		m.link.hurry()
+	}
+	r.left = p.left
 	if lead := p.at - arrivedAt; r.leadFrom == 0 || lead > r.lead || m.now.Sub(r.leadFrom) > clockSpan {
 		r.lead, r.leadFrom = lead, m.now
 	}
