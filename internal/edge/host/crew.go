@@ -4,54 +4,72 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/base/cpu"
 	"baton/internal/edge"
+	"baton/internal/edge/records"
 )
 
 // To wake another thread costs tens of microseconds at both ends. So the loop runs its lanes itself, one after the other, until a step
-// turns out to be long. Helpers then take the lanes that it has not come to. It never waits for a helper that has not begun.
+// turns out to be long. Helpers then take the lanes that it has not come to, each the same ones if it can, since those are in its cache.
+// The loop never waits for a helper that has not begun.
+//
+// Each thread sleeps on a cpu.Bell. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 const (
 	// Each thread of a step has workPerThread at least.
 	workPerThread = 400 * time.Microsecond
+	// The loop looks for the end of the last job for lingerFor before it sleeps.
+	lingerFor = 200 * time.Microsecond
 	// uesPerLane is about what one loop can move in a second.
 	uesPerLane = 4096
 )
 
-// crew implements edge.Crew.
+// crew implements edge.Crew, for one job of each lane at most.
 type crew struct {
-	calls  chan *shift // has room for one for each helper
-	usual  [edge.Steps]time.Duration
-	shifts uint64 // for which it has called helpers
+	helpers   []cpu.Bell
+	loop      cpu.Bell
+	present   atomic.Pointer[shift]
+	dismissed atomic.Bool
+	usual     [edge.Steps]time.Duration
+	shifts    uint64 // for which it has called helpers
 }
 
 // shift is one step's jobs.
 type shift struct {
-	do         func(job int)
-	jobs       int32
-	next, left atomic.Int32
-	took       atomic.Int64 // by all threads
-	done       chan struct{}
+	do            func(job int)
+	jobs, threads int
+	taken         [records.Lanes]atomic.Bool
+	left          atomic.Int32
+	took          atomic.Int64 // by all threads
 }
 
 func newCrew(helpers int) *crew {
-	c := &crew{calls: make(chan *shift, helpers)}
-	for range helpers {
+	c := &crew{helpers: make([]cpu.Bell, helpers)}
+	c.present.Store(new(shift))
+	for i := range helpers {
 		go func() {
-			for s := range c.calls {
-				s.work()
+			for ; !c.dismissed.Load(); c.helpers[i].Wait(time.Hour) {
+				if c.present.Load().work(i + 1) {
+					c.loop.Ring()
+				}
 			}
 		}()
 	}
 	return c
 }
 
-func (c *crew) dismiss() { close(c.calls) }
+func (c *crew) dismiss() {
+	c.dismissed.Store(true)
+	for i := range c.helpers {
+		c.helpers[i].Ring()
+	}
+}
 
 // Run implements edge.Crew. It goes by the step's usual length, or else by the jobs that it has done so far.
 func (c *crew) Run(step edge.Step, jobs int, do func(job int)) {
 	began, took := time.Now(), time.Duration(0)
 	for job, ahead := 0, c.usual[step]; job < jobs; job++ {
-		if helpers := min(int(ahead/workPerThread), jobs-job) - 1; helpers > 0 && cap(c.calls) > 0 {
-			took += c.share(job, jobs, helpers, do)
+		if threads := min(int(ahead/workPerThread), jobs-job, len(c.helpers)+1); threads > 1 {
+			took += c.share(job, jobs, threads, do)
 			break
 		}
 		do(job)
@@ -62,26 +80,43 @@ func (c *crew) Run(step edge.Step, jobs int, do func(job int)) {
 }
 
 // share does the jobs from first on with some helpers, and returns how long they have taken in all.
-func (c *crew) share(first, jobs, helpers int, do func(job int)) time.Duration {
-	s := &shift{do: do, jobs: int32(jobs), done: make(chan struct{})}
-	s.next.Store(int32(first))
-	s.left.Store(int32(jobs - first))
-	c.shifts++
-	for range min(helpers, cap(c.calls)-len(c.calls)) {
-		c.calls <- s
+func (c *crew) share(first, jobs, threads int, do func(job int)) time.Duration {
+	s := &shift{do: do, jobs: jobs, threads: threads}
+	for job := range first {
+		s.taken[job].Store(true)
 	}
-	s.work()
-	<-s.done
+	s.left.Store(int32(jobs - first))
+	c.present.Store(s)
+	c.shifts++
+	for i := range threads - 1 {
+		c.helpers[i].Ring()
+	}
+	s.work(0)
+	for began := time.Now(); s.left.Load() > 0; {
+		if time.Since(began) >= lingerFor {
+			c.loop.Wait(time.Hour)
+		}
+	}
 	return time.Duration(s.took.Load())
 }
 
-func (s *shift) work() {
-	for job := s.next.Add(1) - 1; job < s.jobs; job = s.next.Add(1) - 1 {
-		began := time.Now()
-		s.do(int(job))
-		s.took.Add(int64(time.Since(began)))
-		if s.left.Add(-1) == 0 {
-			close(s.done)
-		}
+// work does a thread's own jobs, and then those that are left, from the thread that wakes last. It reports whether it has ended the shift.
+func (s *shift) work(thread int) (ended bool) {
+	for job := thread; job < s.jobs; job += s.threads {
+		ended = s.try(job) || ended
 	}
+	for job := s.jobs - 1; job >= 0 && !ended; job-- {
+		ended = s.try(job)
+	}
+	return ended
+}
+
+func (s *shift) try(job int) (ended bool) {
+	if s.taken[job].Load() || s.taken[job].Swap(true) {
+		return false
+	}
+	began := time.Now()
+	s.do(job)
+	s.took.Add(int64(time.Since(began)))
+	return s.left.Add(-1) == 0
 }
