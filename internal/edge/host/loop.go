@@ -32,6 +32,8 @@ const (
 	openingCost   = 4
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
+	// The mesh is flushed once more for each flushEvery of a turn, up to mostFlushes.
+	flushEvery, mostFlushes = 2 * time.Millisecond, 4
 	// gatePatience is how long a loop that may have been replaced waits to hear, before it sees whether it is to stop.
 	gatePatience = 100 * time.Millisecond
 )
@@ -131,7 +133,7 @@ func (l *loop) press(now mono.Time) {
 // to its courier, and one that has a mirror leaves them to its gate.
 func (l *loop) send() {
 	busy := mono.Now().Sub(l.turnedAt) >= l.edge.LeastTurn(l.turnedAt)
-	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
+	l.flushMesh()
 	l.core.Flush() // the lab's may have more to say
 	toGNBs := l.endN2(mono.Now())
 	l.edge.KeepChanges()
@@ -157,6 +159,16 @@ func (l *loop) send() {
 	default:
 		l.courier.Finish()
 	}
+}
+
+// flushMesh sends the mesh's messages. One Flush has room for those of a short turn, so a long one has several.
+func (l *loop) flushMesh() {
+	now := mono.Now()
+	dueAt := l.edge.Proxy().FlushMesh(now)
+	for left := min(now.Sub(l.turnedAt)/flushEvery, mostFlushes); left > 0 && dueAt <= now; left-- {
+		dueAt = l.edge.Proxy().FlushMesh(now)
+	}
+	l.dueAt = min(l.dueAt, dueAt)
 }
 
 // signal does only what keeps a promise, or else a piece of signalling too. That has further pieces while packets have had more than their share.
