@@ -58,6 +58,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 	c := e.newConnection(g, u)
 	c.secured = true
 	u.arrival = &arrival{conn: c}
+	e.hurryFor(u)
 	e.awaitArrival(u)
 	e.send(c, &n2.HandoverRequest{
 		AMF: c.AMF, Admission: e.admission(u), Cause: request.cause, NextHop: u.security.hop,
@@ -159,6 +160,7 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	}
 	e.connect(u, c)
 	e.keepCall(u)
+	e.hurryFor(u)
 	e.stay(u)
 	e.takeCrossed(u, crossed)
 }

@@ -74,5 +74,5 @@ func (d *deliveries) dueAt(now mono.Time) mono.Time {
 	if len(d.queue) == 0 {
 		return mono.Never
 	}
-	return max(d.nextAt, now.Add(paceBurst/2))
+	return max(d.nextAt, now.Add(shortTurn))
 }

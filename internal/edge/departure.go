@@ -87,6 +87,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
 	e.leaveGNB(u)
+	e.hurryFor(u)
 	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
@@ -110,6 +111,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	if !d.local && (e.awaitsTarget(u, ready) || !e.lend(u)) {
 		return
 	}
+	e.hurryFor(u)
 	e.proxy.ExpectStragglers(u.phone)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
 	d.commanded, d.paused, d.forwarded = true, true, forwardsAll(c, u, command.Forwarding)

@@ -99,6 +99,7 @@ type Edge struct {
 	leavers      leavers
 	timers       timers
 	promptTimers timers
+	hurriesUntil mono.Time     // see LeastTurn
 	n3Waited     time.Duration // the latest datagram that was read there
 	datagram     []byte        // the one that is being sent on N3
 

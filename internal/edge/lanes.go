@@ -61,16 +61,15 @@ type Lanes struct {
 	radio *radio.Writer
 	now   mono.Time
 
-	steering       steering
-	busy           []*lane // in the present step
-	jobs           [Steps]func(job int)
-	patience       time.Duration // of the packets that wait
-	room           int           // for openings, in the next Flush
-	holdsRequests  bool
-	hearing        hearing
-	idleUntil      mono.Time // see noteIdle
-	handoversUntil mono.Time // see LeastTurn
-	inUse          int       // how many lanes had UEs in the last Flush
+	steering      steering
+	busy          []*lane // in the present step
+	jobs          [Steps]func(job int)
+	patience      time.Duration // of the packets that wait
+	room          int           // for openings, in the next Flush
+	holdsRequests bool
+	hearing       hearing
+	idleUntil     mono.Time // see noteIdle
+	inUse         int       // how many lanes had UEs in the last Flush
 }
 
 // lane is an Edge, its input and its output.

@@ -110,7 +110,7 @@ func (e *Edge) tendEntrance() mono.Time {
 		case e.mayAdmit():
 			e.admit(first.conn, first.message)
 		default:
-			return e.now.Add(paceBurst / 2)
+			return e.now.Add(shortTurn)
 		}
 		q.queue[0] = nil
 	}

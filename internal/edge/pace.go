@@ -7,7 +7,7 @@ import (
 )
 
 // paceBurst is how far paced work may catch up at once.
-const paceBurst = 2 * time.Millisecond
+const paceBurst = longTurn
 
 // pace spaces out work that can wait.
 type pace struct{ nextAt mono.Time }

@@ -23,7 +23,7 @@ const (
 	// Idle moves that have had to wait catch up by lineStep every lineEvery.
 	lineStep  = 16
 	lineEvery = time.Millisecond
-	// However busy the edges are, a line may have one move under way for each lineShare UEs that wait, up to mostOwed.
+	// However busy the edges are, a line may have one move under way for each lineShare UEs that wait, up to mostOwed. While calls move, lanes share that.
 	lineShare = 8
 	mostOwed  = 512
 )
@@ -165,7 +165,11 @@ func (e *Edge) joinLine(u *ue) {
 }
 
 func (e *Edge) advanceLine(l *line, to session.NodeID) {
-	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove() && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)); left-- {
+	most := mostOwed
+	if e.now < e.hurriesUntil {
+		most /= int(e.sharers())
+	}
+	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove(most) && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)); left-- {
 		u := l.ues[0]
 		l.ues[0] = nil
 		l.ues = l.ues[1:]
@@ -189,12 +193,12 @@ func (e *Edge) advanceLine(l *line, to session.NodeID) {
 	}
 }
 
-func (l *line) isOwedMove() bool {
+func (l *line) isOwedMove(most int) bool {
 	for len(l.moving) > 0 && (len(l.moving) > mostOwed || !l.moving[0].isMovingIdle()) {
 		l.moving[0] = nil
 		l.moving = l.moving[1:]
 	}
-	return len(l.moving) < min(len(l.ues)/lineShare, mostOwed)
+	return len(l.moving) < min(len(l.ues)/lineShare, most)
 }
 
 // isLateToMove reports whether a UE's satellite has set while it waits to move to an edge that answers. That edge will page it.

@@ -372,7 +372,7 @@ func (in *inheritance) dueAt(now mono.Time) mono.Time {
 	if !in.remains {
 		return mono.Never
 	}
-	return now.Add(paceBurst / 2)
+	return now.Add(shortTurn)
 }
 
 func takeFirst[T any](queue *[]T, most int) []T {

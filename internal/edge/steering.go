@@ -266,13 +266,11 @@ func (s *Lanes) N2(now mono.Time, from Association, m n2.Message) {
 	case *n2.InitialUEMessage:
 		s.claim(s.laneFor(m), m.RAN, came)
 	case *n2.PathSwitchRequest:
-		s.handoversUntil = now.Add(handoversEndIn)
+		s.laneWith(m.AMF).hurriesUntil = now.Add(handoversEndIn)
 		s.claim(s.laneWith(m.AMF), m.RAN, came)
 	case *n2.HandoverRequired:
-		s.handoversUntil = now.Add(handoversEndIn)
 		s.laneWith(m.AMF).queue(came)
 	case *n2.HandoverRequestAcknowledge:
-		s.handoversUntil = now.Add(handoversEndIn)
 		s.claim(s.laneWith(m.AMF), m.RAN, came)
 	case *n2.HandoverFailure:
 		s.laneWith(m.AMF).queue(came)
