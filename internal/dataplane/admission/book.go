@@ -321,6 +321,9 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	for _, l := range b.links {
 		b.tendLink(now, tick, l, reports)
 	}
+	if s.SharesProofs {
+		reports[0].Proof = b.machine.proof(now)
+	}
 	b.tellSiblings(now, reports[0])
 }
 

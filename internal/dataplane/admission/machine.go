@@ -94,14 +94,16 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 	m.deferred = m.deferred[sort.Search(len(m.deferred), func(i int) bool { return now.Sub(m.deferred[i].at) < DeferralLasts }):]
 	// The others may have ended their share of the calls already, or have died.
 	reached := calls >= measured || b.overShare(measured)
-	switch {
+	switch proof, heardAt := b.siblingsProof(now); {
 	case m.provedAt != 0:
 		measured = b.keepBudget(now, tick, measured, calls)
+	case proof != nil:
+		measured = min(measured, proof.Budget)
+		m.surgedAt, m.fewOlder = heardAt.Add(-proof.SurgeAge), proof.FewOlder
+		b.beginBudget(now, measured)
 	case m.shortage.count(tick, reached) && b.overwhelmed(measured), m.unfit > 0 && reached:
-		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
 		b.findSurge(now)
-		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
-		b.takeBack(now, measured)
+		b.beginBudget(now, measured)
 	}
 	m.short = calls >= measured || b.overShare(measured)
 	b.tellAges(now)
@@ -110,6 +112,21 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 	}
 	m.short = m.short || m.level > triage.NewCalls || b.load.Calls*b.survivors() >= own || within(now, m.endedAt, surgeTakes)
 	return measured
+}
+
+func (b *Book) beginBudget(now mono.Time, budget int) {
+	m := &b.machine
+	m.provedAt, m.proved, m.shortage = now, float64(budget), shortage{}
+	b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(budget)})
+	b.takeBack(now, budget)
+}
+
+// proof returns nil once the budget has not been reached for half of its life, so that siblings cannot keep each other's alive.
+func (m *machine) proof(now mono.Time) *Proof {
+	if !within(now, m.provedAt, budgetLasts/2) {
+		return nil
+	}
+	return &Proof{Budget: int(m.proved), SurgeAge: now.Sub(m.surgedAt), FewOlder: m.fewOlder}
 }
 
 // findSurge follows the proof of a budget.

@@ -25,7 +25,16 @@ type Report struct {
 	Pressing bool
 	Budget   int // by the sender's own machine, if that is strained
 	Ways     []Way
-	Load     Load // from level 5
+	Load     Load   // from level 5
+	Proof    *Proof // from level 6, while the shard's calls are at a budget that the sender has proved
+}
+
+// Proof is what a replica needs to keep to a budget that a sibling has proved. One that has restarted would otherwise admit all
+// the calls that its siblings refuse, until it had drowned in them for itself.
+type Proof struct {
+	Budget   int
+	SurgeAge time.Duration // since the calls that led to it began to come
+	FewOlder bool
 }
 
 // Way is the first legs between one serving replica and one anchor replica.
@@ -52,6 +61,14 @@ func (r *Report) Code(c *wire.Codec) {
 	r.Load.Code(c)
 	for i := range r.Ways {
 		wire.Int(c, &r.Ways[i].Spare)
+	}
+	if c.Reading() && c.More() {
+		r.Proof = new(Proof)
+	}
+	if p := r.Proof; p != nil {
+		wire.Int(c, &p.Budget)
+		wire.Int(c, &p.SurgeAge)
+		c.Bool(&p.FewOlder)
 	}
 }
 
@@ -98,6 +115,16 @@ func (b *Book) reports(now mono.Time, stated, measured int) []*Report {
 		}
 	}
 	return s.fresh
+}
+
+// siblingsProof returns the proof in a report that still holds, and when that came. It returns nil if there is none.
+func (b *Book) siblingsProof(now mono.Time) (*Proof, mono.Time) {
+	for replica, at := range b.siblings.heardAt {
+		if p := b.siblings.latest[replica].Proof; p != nil && within(now, at, reportLasts) {
+			return p, at
+		}
+	}
+	return nil, 0
 }
 
 // shardLoad returns the load of this replica, and of the siblings that are reporting.

@@ -148,6 +148,9 @@ func (p *Path) refused(b *bearer) bool {
 func (p *Path) useReplicas(b *bearer, replicas session.Replicas) {
 	if replicas.Of(0) != p.replicasOf(b).Of(0) && b.Phase == session.Serving {
 		b.mayHaveCall = true
+		if c := b.call; c != nil && c.place.Held() && p.book.EndsCalls() { // or one that has restarted would take it for the newest
+			p.TellAge(b.ID, p.now().Sub(c.place.Began))
+		}
 	}
 	b.replicas = replicas
 }
