@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/triage"
+	"baton/internal/network/flight"
 )
 
 // These are of bug 95. A replica of that supply measures a budget of slowBudget.
@@ -63,5 +65,37 @@ func TestTheSurvivorsOfADeathGiveTheirSlackToNoNewCall(t *testing.T) {
 	s.run(6 * time.Second)
 	if budget := s.books[0].budget; budget < 1190 || budget > 1210 {
 		t.Errorf("the budget is %d, where two replicas could just carry 1,800", budget)
+	}
+}
+
+func TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget(t *testing.T) {
+	s, _ := filledSlowly()
+	s.supply = func(calls int) (supply Supply) {
+		if calls >= slowBudget/4 { // or it has time to spare, and so no measure
+			supply = slowSupply
+		}
+		supply.SharesProofs = true
+		return supply
+	}
+	s.dial(10*slowBudget, time.Second)
+	s.run(2 * time.Second)
+	s.books[0] = NewBook(plane.Node(0), replica{s, 0}, flight.New())
+	for i := 0; i < len(s.callers); i += replicas {
+		c := s.callers[i]
+		c.place, c.speaksAt = Place{Session: c.place.Session}, s.now.Add(2*reportEvery)
+	}
+	for range time.Second / TickEvery {
+		if s.run(TickEvery); s.calls() > slowBudget*105/100 {
+			t.Fatalf("the shard has %d calls", s.calls())
+		}
+	}
+	for _, c := range s.callers {
+		c.speaksAt = mono.Never
+	}
+	s.run(2 * budgetLasts)
+	for i, b := range s.books {
+		if b.machine.provedAt != 0 {
+			t.Errorf("replica %d still has a budget, long after the last call", i)
+		}
 	}
 }

@@ -151,3 +151,25 @@ func TestOnlyTheCallsThatCameWithAShortageYieldToItsQueue(t *testing.T) {
 		}
 	}
 }
+
+// Bug 95. Its new replica may have restarted since ages were last told.
+func TestInAShortageACallThatChangesReplicasTakesItsAgeAlong(t *testing.T) {
+	r := newRigForOneCall(0)
+	var callers []*handset
+	for n := range 11 {
+		h := r.hold(n, session.Serving)
+		h.replicas = session.NewReplicas(0, 1)
+		callers = append(callers, h)
+	}
+	settled := callers[0]
+	settled.speaks()
+	r.Frame(here.Node(1), &frame.Frame{Kind: frame.Place, Address: settled.Address, Admission: frame.Aged, Age: frame.AgeOf(time.Minute)})
+	r.fallBehind(80*time.Millisecond, callers)
+	settled.replicas = session.NewReplicas(2, 0)
+	told := slices.ContainsFunc(settled.send(pathtest.FarEnd, frame.Voice), func(s pathtest.Sent) bool {
+		return s.To == here.Node(2) && s.Admission == frame.Aged && s.Age.Duration() >= time.Minute/2
+	})
+	if !told {
+		t.Error("its new replica is not told")
+	}
+}
