@@ -123,7 +123,13 @@ func (p *phone) toldReceiver(origin *frame.Origin, far session.Address, m *frame
 	}
 	p.recordInvitation(m)
 	p.replaced(far, m)
-	for _, ip := range p.flows.uplink.Told(p.now, p.cfg.Topology.PeerOf(far), far, m) {
+	out, peer := &p.flows.uplink, p.cfg.Topology.PeerOf(far)
+	before := out.Receiver(peer)
+	released := out.Told(p.now, peer, far, m)
+	if before != 0 && before != out.Receiver(peer) { // a successor would go back to the last, which would take its absence for a drop
+		p.outdate()
+	}
+	for _, ip := range released {
 		p.send(ip)
 	}
 }

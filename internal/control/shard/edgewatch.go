@@ -15,12 +15,24 @@ import (
 // edgeStopCounts is the shortest stop that surely drops calls. An edge may have run for two beats after it was last heard, if a replica is down.
 const edgeStopCounts = session.DropsAfter + 2*peer.EdgeAliveEvery
 
+// A beat that has been delayed makes a stop seem longer. So a stop is judged by the beats of edgeStopSettles. By then a leader that
+// was only paused or cut off has also heard that it leads no longer.
+const edgeStopSettles = 6 * peer.EdgeAliveEvery
+
 // edgeWatch is when a leader last heard each edge.
 type edgeWatch map[session.NodeID]heardEdge
 
 type heardEdge struct {
 	at   mono.Time // or when this term began, if this replica never has
 	down bool      // the packet paths have been told so
+	stop *edgeStop // that has yet to be judged
+}
+
+// edgeStop is the time between the last beat of one of an edge's runs, and the beginning of the next.
+type edgeStop struct {
+	from, until mono.Time
+	judgedAt    mono.Time
+	wasDown     bool
 }
 
 // newEdgeWatch goes on from what this replica heard as a follower, since an edge may have died with the last leader. Below level 6 all are silent.
@@ -37,12 +49,27 @@ func (s *Shard) newEdgeWatch() edgeWatch {
 func (l *lead) heardEdge(edge session.NodeID, m *peer.EdgeAlive) {
 	at := l.s.now.Add(-l.s.waited)
 	last, watched := l.edges[edge]
-	l.edges[edge] = heardEdge{at: max(at, last.at)}
-	switch stopped := at.Sub(last.at) - max(m.For, 0); {
-	case watched && stopped > edgeStopCounts:
-		l.tellOfEdge(edge, last.at, peer.EdgeSilent{Length: stopped, Stopped: true})
+	heard, ranFrom := heardEdge{at: max(at, last.at), stop: last.stop}, at.Add(-max(m.For, 0))
+	switch {
+	case watched && ranFrom.Sub(last.at) > edgeStopCounts:
+		l.judgeStop(edge, last.stop)
+		heard.stop = &edgeStop{last.at, ranFrom, l.s.now.Add(edgeStopSettles), last.down}
 	case last.down:
 		l.tellOfEdge(edge, last.at, peer.EdgeSilent{Length: at.Sub(last.at)})
+	case heard.stop != nil:
+		heard.stop.until = min(heard.stop.until, ranFrom)
+	}
+	l.edges[edge] = heard
+}
+
+// judgeStop takes nil for none.
+func (l *lead) judgeStop(edge session.NodeID, stop *edgeStop) {
+	if stop == nil {
+		return
+	}
+	length := max(stop.until.Sub(stop.from), 0)
+	if stopped := length > edgeStopCounts; stopped || stop.wasDown {
+		l.tellOfEdge(edge, stop.from, peer.EdgeSilent{Length: length, Stopped: stopped})
 	}
 }
 
@@ -50,8 +77,13 @@ func (l *lead) watchEdges() {
 	s := l.s
 	for _, edge := range s.cfg.Topology.EdgesOf(s.cfg.Self.Core()) {
 		last, watched := l.edges[edge]
+		if last.stop != nil && s.now >= last.stop.judgedAt {
+			l.judgeStop(edge, last.stop)
+			last.stop = nil
+			l.edges[edge] = last
+		}
 		if watched && !last.down && s.status.Quorum && s.now.Sub(max(last.at, s.runningSince())) >= outageAfter {
-			l.edges[edge] = heardEdge{last.at, true}
+			l.edges[edge] = heardEdge{at: last.at, down: true}
 			l.tellOfEdge(edge, last.at, peer.EdgeSilent{Length: s.now.Sub(last.at), Lasting: true})
 		}
 	}

@@ -68,7 +68,7 @@ func newWorldOf(t *testing.T, seed uint64, file federation.File) *world {
 	w := &world{t: t, topology: topology, random: rand.New(rand.NewPCG(seed, 0)), now: 1, calls: map[uint64]func(any){}}
 	w.heal()
 	for _, id := range topology.Nodes() {
-		if !topology.Is(id.Core(), federation.Gateway) {
+		if !topology.Stateless(id) {
 			m := &member{w: w, id: id}
 			m.start(true)
 			w.nodes = append(w.nodes, m)

@@ -129,6 +129,14 @@ func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer, marked bool) *Flo
 	return cmp.Or(w.left, w.flow)
 }
 
+// Receiver returns the one that voice for a peer goes to, or zero.
+func (o *Outbound) Receiver(peer federation.Peer) frame.Incarnation {
+	if w := o.find(peer); w != nil && w.flow != nil {
+		return w.flow.To
+	}
+	return 0
+}
+
 // Hold keeps a copy of a packet for which there is no flow, and reports whether to send an Ask now.
 func (o *Outbound) Hold(now mono.Time, peer federation.Peer, ip session.Packet) (ask bool) {
 	w := o.need(peer)

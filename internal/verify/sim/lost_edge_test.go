@@ -81,3 +81,33 @@ func TestHistoriesBlameALostEdgeForJustWhatItCost(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2871.
+func TestAQuickRestartOfAnEdgeWhoseCallsHaveJustChangedGatewayNodeIsNoDrop(t *testing.T) {
+	t.Parallel()
+	l := withWholeEdges()
+	l.edges, l.history, l.spareGateway = l.edges[:3], &chronicle{}, true
+	playSeed(t, 1, l, func(s scene) {
+		var callers []*subscriber
+		for range 6 {
+			a := s.registered(planeA)
+			s.stream(&talk{}, a, nil, voiceFlow)
+			callers = append(callers, a)
+			s.run(400 * ms) // so that their checkpoints fall apart
+		}
+		s.run(second)
+		began, g := s.now, s.gateways[0]
+		g.loop.stalls++
+		s.run(700 * ms)
+		g.loop.stalls--
+		g.loop.wake()
+		s.run(2 * second)
+		s.edges[1].killProcess()
+		s.after(50*ms, s.edges[1].start)
+		s.run(5 * second)
+		for _, a := range callers {
+			s.require(s.longestUplinkSilence(a, began) < dropLimit, "%v has dropped", a.handset)
+			s.require(len(s.dropsOf(a)) == 0, "%v has %+v", a.handset, s.dropsOf(a))
+		}
+	})
+}
