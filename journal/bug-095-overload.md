@@ -137,3 +137,14 @@ Row 4 has no test. The second test plays row 7, but was not run without that row
 **Level 6 also drops more settled calls at that load, and that is not traced.** The two builds' profiles are alike. A guess: its shard keeps its leader and answers READY at once, so handovers keep coming where 0.7.0's timed out.
 
 **Not built:** the priority queue for emergency packets. A disaster has thousands of those, and votes would wait behind them.
+
+## Why level 6 dropped more than 0.7.0
+
+`starved-shard.yaml` ran in turn with each build, on four processors of a busy machine. Level 6 dropped 17, 243, 400 and 69 settled calls, and 0.7.0 dropped 0, 0, 0 and 284. The flight records were then read for when those were.
+
+**A replica that came back had no budget (2760).** Each replica proved one for itself. The leader that was killed restarted at 15.1 s. While its siblings refused calls, it admitted every one that turned to it, drowned at 16.5 s, and proved a budget at 18.3. It then ended 990 calls, 75 of them settled.
+0.7.0 has the same hole. But in three of its four runs that replica proved no budget before the end, and in the two that were read it dropped no late packet. The likely reason is that it catches up more slowly, with no priority queue.
+
+A replica's report now has its proof, from level 6, and a sibling that has none takes it. A call that changes replicas in a shortage takes its age along, so it is not ended as the newest. In four runs with that, the restarted replica had the budget within a second.
+
+**Other drops** came as the leader died, with silences just over 300 ms, or in runs whose phones were themselves over 100 ms late.

@@ -1055,6 +1055,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
 | 2720 | [A keeper could take a session](bug-2720-a-keeper-could-take-a-session.md) | Fixed | `TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM`, `TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer` |
 | 2721 | [Below level 6 a fetch gave up on a replaced edge that was only behind](bug-2720-a-keeper-could-take-a-session.md#which-edges-are-waited-for-2721) | **Open**, but only for an edge that has never been heard or named | `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind` |
+| 2760 | [A replica that had restarted admitted all the calls that its siblings refused](bug-095-overload.md#why-level-6-dropped-more-than-070) | Fixed | `TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget`, `TestInAShortageACallThatChangesReplicasTakesItsAgeAlong` |
+| 2761 | In the simulation, a takeover while a replica was out of reach put a drop of 340 ms in the history of a call whose far end sent nothing. The successor had searched for so long, but its uplink was silent for 76 ms. | **Open**, not traced further | None |
+| 2870 | A takeover just as the core's leader was paused put a drop in the history of every call. That leader dated the successor's first beat by its own waking. | Fixed: it first waits 300 ms for fresh beats. To wait always was tried, and blamed calls that had come meanwhile. | `TestAnEdgesStopIsNotMadeLongerByItsLeadersPause` |
+| 2871 | A successor sent calls to a gateway node that they had left, which took their absence for a drop | Fixed: a change of receiver is checkpointed | `TestAQuickRestartOfAnEdgeWhoseCallsHaveJustChangedGatewayNodeIsNoDrop` |
 | 2701 | One dead node made a third of a plane's silent UEs deaf to its other UEs. A callee answered the caller's Ask by its leg 0, which it did not know to be dead. For other callers the anchor answers. | Fixed: a note is answered by the replica that brought it | `TestASilentPhoneOfADeadReplicaHearsACallFromItsOwnPlane` |
 | 2702 | [Calls that began together passed a budget of transit calls](bug-2702-calls-that-begin-together.md) | Fixed | `TestCallsThatBeginTogetherKeepToABudgetOfTransit` |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |

@@ -15,8 +15,8 @@ import (
 // edgeStopCounts is the shortest stop that surely drops calls. An edge may have run for two beats after it was last heard, if a replica is down.
 const edgeStopCounts = session.DropsAfter + 2*peer.EdgeAliveEvery
 
-// A beat that has been delayed makes a stop seem longer. So a stop is judged by the beats of edgeStopSettles. By then a leader that
-// was only paused or cut off has also heard that it leads no longer.
+// A beat that has been delayed makes a stop seem longer. So a leader that has just been paused judges no stop for edgeStopSettles.
+// By then it has fresh beats, or has heard that it leads no longer. Any other judges at once, before calls come and go.
 const edgeStopSettles = 6 * peer.EdgeAliveEvery
 
 // edgeWatch is when a leader last heard each edge.
@@ -53,13 +53,22 @@ func (l *lead) heardEdge(edge session.NodeID, m *peer.EdgeAlive) {
 	switch {
 	case watched && ranFrom.Sub(last.at) > edgeStopCounts:
 		l.judgeStop(edge, last.stop)
-		heard.stop = &edgeStop{last.at, ranFrom, l.s.now.Add(edgeStopSettles), last.down}
+		heard.stop = &edgeStop{last.at, ranFrom, l.s.runningSince().Add(edgeStopSettles), last.down}
 	case last.down:
 		l.tellOfEdge(edge, last.at, peer.EdgeSilent{Length: at.Sub(last.at)})
 	case heard.stop != nil:
 		heard.stop.until = min(heard.stop.until, ranFrom)
 	}
-	l.edges[edge] = heard
+	l.edges[edge] = l.settled(edge, heard)
+}
+
+// settled judges an edge's stop, if that is due.
+func (l *lead) settled(edge session.NodeID, heard heardEdge) heardEdge {
+	if heard.stop != nil && l.s.now >= heard.stop.judgedAt {
+		l.judgeStop(edge, heard.stop)
+		heard.stop = nil
+	}
+	return heard
 }
 
 // judgeStop takes nil for none.
@@ -77,9 +86,8 @@ func (l *lead) watchEdges() {
 	s := l.s
 	for _, edge := range s.cfg.Topology.EdgesOf(s.cfg.Self.Core()) {
 		last, watched := l.edges[edge]
-		if last.stop != nil && s.now >= last.stop.judgedAt {
-			l.judgeStop(edge, last.stop)
-			last.stop = nil
+		if last.stop != nil {
+			last = l.settled(edge, last)
 			l.edges[edge] = last
 		}
 		if watched && !last.down && s.status.Quorum && s.now.Sub(max(last.at, s.runningSince())) >= outageAfter {

@@ -23,7 +23,7 @@ func (s *stops) Tell(_ session.ID, m wire.Coder) {
 }
 
 // Bug 2870.
-func TestAnEdgesStopIsNotMadeLongerByBeatsThatWereDelayed(t *testing.T) {
+func TestAnEdgesStopIsNotMadeLongerByItsLeadersPause(t *testing.T) {
 	const unheard = 800 * time.Millisecond
 	for _, stopped := range []time.Duration{80 * time.Millisecond, 600 * time.Millisecond} {
 		file := federationtest.File(1<<10, oneOnGround, oneInOrbit)
@@ -40,7 +40,8 @@ func TestAnEdgesStopIsNotMadeLongerByBeatsThatWereDelayed(t *testing.T) {
 		}
 		beats(time.Hour, time.Hour+time.Second, peer.EdgeAliveEvery)
 		path.told = nil
-		w.run(unheard)
+		w.now = w.now.Add(unheard) // the leader is paused
+		w.run(step)
 		beats(0, unheard-stopped, 0)
 		beats(unheard-stopped, 2*time.Second, peer.EdgeAliveEvery)
 
