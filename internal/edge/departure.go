@@ -250,6 +250,7 @@ func (e *Edge) leaveSource(u *ue) {
 	if c == nil {
 		return
 	}
+	c.noteLastFrame()
 	u.conn, c.ue = nil, nil
 	e.drain(c)
 }

@@ -86,6 +86,47 @@ func TestASourceThatHasStalledWaitsForItsGNBsBacklog(t *testing.T) {
 	}
 }
 
+// Bug 2546. The frames were counted in time, and then held up as by a pause. The target has gone on, with the last state or without.
+func TestFramesThatReachTheOldGNBLateAreNeitherHeardNorBilled(t *testing.T) {
+	for name, c := range map[string]struct{ blind, fromPhone bool }{
+		"with the last state": {}, "without": {blind: true}, "from a phone": {fromPhone: true}, "from a phone, without": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p, other := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1), r.served(r.b1)
+			speak := func(frames int) {
+				for range frames {
+					if c.fromPhone {
+						other.Send(r.packet(p, other.Address, p.Address, p.down.sent, true))
+						p.down.sent++
+					} else {
+						r.sendDown(p, p.Address, true)
+					}
+					r.wait(20 * ms)
+				}
+			}
+			speak(10)
+			r.commandEarly(p, r.b1, 200*ms)
+			speak(7)
+			r.wait(10 * ms)
+			inTime := len(p.down.heard)
+			r.a1.wakesAt, r.a.blindUntil = r.Now().Add(300*ms), r.Now().Add(310*ms)
+			if speak(2); c.blind {
+				r.a.lossy = true
+				r.After(400*ms, func() { r.a.lossy = false })
+			}
+			r.awaitArrival(p, r.b1)
+			r.require(r.a.count(edge.DownlinkPackets) == uint64(inTime+2), "the source has sent %d frames of %d", r.a.count(edge.DownlinkPackets), inTime+2)
+			r.require(len(p.down.heard) == inTime && (r.b.proxyCount("edge_last_states_missed") == 1) == c.blind, "the UE has heard %d late frames", len(p.down.heard)-inTime)
+			r.requireBilledAsHeard(p)
+			sender := r.finalBills()[other.IMSI][0]
+			r.require(!c.fromPhone || sender == uint64(inTime)*88, "the sender is billed for %d bytes", sender)
+			r.require(r.atHome(p).BalanceBytes == 1<<20-int64(inTime)*88, "its balance is %d", r.atHome(p).BalanceBytes)
+		})
+	}
+}
+
 // Bug 2547. The frame waits among the source's messages, and the last state does not. The target spends the rest of the credit meanwhile.
 func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
 	behind := func(r *rig) func() { return r.starve(r.b) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
@@ -19,9 +20,10 @@ import (
 
 // relay is the way from a source connection to the target side, from HandoverCommand until that connection is closed.
 type relay struct {
-	isLocal  bool // the target is this edge's; otherwise the proxy knows the way
-	forwards bool
-	tunnels  []relayed
+	isLocal   bool // the target is this edge's; otherwise the proxy knows the way
+	forwards  bool
+	tunnels   []relayed
+	lastFrame mono.Time // when that was counted for its UE
 }
 
 // relayed joins a tunnel that ends at this edge to one that ends at the target gNB.
@@ -115,7 +117,11 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	}
 	tunnels := c.relay.tunnels
 	t := &tunnels[slices.IndexFunc(tunnels, func(t relayed) bool { return t.here == n2.TEID(m.TEID) })]
-	if t.voiceApart && m.Type == gtpu.GPDU && n2.QFI(m.QFI) == n2.VoiceFlow {
+	isFrame := m.Type == gtpu.GPDU && n2.QFI(m.QFI) == n2.VoiceFlow
+	if isFrame && e.takesBackFrame(c, m.Payload) {
+		return
+	}
+	if isFrame && t.voiceApart {
 		e.noteTarget(c, &missedNote{t.network, m.Payload})
 		return
 	}
@@ -128,6 +134,35 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	if c.ue == nil && !slices.ContainsFunc(tunnels, func(t relayed) bool { return !t.ended }) {
 		e.release(c, n2.SuccessfulHandover)
 	}
+}
+
+// A frame that comes back staleAfter after the last was counted may have reached the old gNB after the target had gone on, since
+// that is 100 ms after the UE has left, and the edge counts frames for seenWithin of those. Nobody could play it by then.
+const staleAfter = 50 * time.Millisecond
+
+// takesBackFrame takes such a frame off the bill, and reports whether it has. One that is proven was at the gNB in time, or is billed for good.
+func (e *Edge) takesBackFrame(c *connection, frame session.Packet) bool {
+	c.noteLastFrame()
+	if r := c.relay; r.isLocal || r.lastFrame == 0 || e.now.Sub(r.lastFrame) <= staleAfter || !frame.Valid() {
+		return false
+	}
+	from, _ := e.topology.Allocated(frame.Source())
+	return e.proxy.WriteOffPacket(e.now, c.phone, &c.gnb.path.Path, from, len(frame))
+}
+
+func (c *connection) noteLastFrame() {
+	if c.relay != nil && c.ue != nil {
+		c.relay.lastFrame = c.ue.voice.listened
+	}
+}
+
+// answersLate notes an Echo Response, and reports whether it may follow such frames.
+func (p *path) answersLate(now mono.Time) bool {
+	if now.Sub(p.echoedAt) > staleAfter {
+		p.lateUntil = now.Add(staleAfter)
+	}
+	p.echoedAt = now
+	return now < p.lateUntil
 }
 
 // drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at

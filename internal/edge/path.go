@@ -58,6 +58,8 @@ type path struct {
 	early      []earlyAnswer // those beyond answeredIn, by round
 	former     []formerTunnel
 	orphans    orphans
+	echoedAt   mono.Time // for answersLate
+	lateUntil  mono.Time
 	mute       backoff
 	limit      echoLimit
 	timer      timer

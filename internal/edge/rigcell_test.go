@@ -47,12 +47,7 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		for _, s := range r.sites {
 			if s.n3 == to {
 				d := udp.Datagram{From: netip.AddrPortFrom(from, federation.GTPPort), Data: datagram}
-				read := func() { s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) }) }
-				if r.Now() < s.blindUntil {
-					r.After(s.blindUntil.Sub(r.Now()), read)
-				} else {
-					read()
-				}
+				s.readN3(d)
 				return
 			}
 		}

@@ -33,6 +33,7 @@ type site struct {
 	behindBy time.Duration // how long they have otherwise waited
 	// Until deafUntil it reads no N2, and until blindUntil no N3.
 	deafUntil, blindUntil mono.Time
+	backlog               []udp.Datagram
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -197,6 +198,21 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 		d.Waited = 2 * patience
 	}
 	return []udp.Datagram{d}
+}
+
+// readN3 takes all that has come while it was blind as one batch.
+func (s *site) readN3(d udp.Datagram) {
+	r := s.r
+	if r.Now() >= s.blindUntil {
+		s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) })
+		return
+	}
+	if s.backlog = append(s.backlog, d); len(s.backlog) == 1 {
+		r.After(s.blindUntil.Sub(r.Now()), func() {
+			s.do(func() { s.shed += s.FromGNBs(r.Now(), s.backlog, patience) })
+			s.backlog = nil
+		})
+	}
 }
 
 // kill ends the process, at the end of a turn.

@@ -153,6 +153,9 @@ func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.
 // signalledOnN3 acts at once, since a refusal must not pass an answer to an Echo Request, nor be passed by one.
 func (s *Lanes) signalledOnN3(now mono.Time, d udp.Datagram) {
 	m, _ := gtpu.Parse(d.Data)
+	if g := s.front.gnbAt(d.From.Addr()); g != nil && m.Type == gtpu.EchoResponse && g.path.answersLate(now) {
+		s.carry(now) // or it would prove the frames that came back ahead of it
+	}
 	teid, refuses := m.LostTunnel()
 	refuses = refuses && m.Type == gtpu.ErrorIndication && !m.Unsupported && s.front.gnbAt(d.From.Addr()) != nil
 	if s.now = now; !refuses || teid>>16 == strayTEIDs && !s.front.hasDownlink(n2.Tunnel{Addr: d.From.Addr(), TEID: n2.TEID(teid)}) {

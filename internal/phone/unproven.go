@@ -270,15 +270,48 @@ func (b *Beam) TakeBack(i Index, packet Undelivered) {
 	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
 		p.takeBack(n, packet.Bytes)
 	}
-	var receipt *count
+	if receipt := p.latestReceiptFrom(packet.From); receipt.reading() >= packet.Bytes {
+		p.takeBack(receipt, packet.Bytes)
+	}
+}
+
+// latestReceiptFrom returns nil unless a phone with that address has sent something.
+func (p *phone) latestReceiptFrom(sender session.Address) (receipt *count) {
 	for _, s := range p.flows.sources.fromPhones {
-		if s.address == packet.From && len(s.receipts) > 0 {
+		if s.address == sender && len(s.receipts) > 0 {
 			receipt = s.receipts[len(s.receipts)-1]
 		}
 	}
-	if receipt.reading() >= packet.Bytes {
-		p.takeBack(receipt, packet.Bytes)
+	return receipt
+}
+
+// WriteOffPacket takes a packet that a gNB has handed back off the earliest round that can have had it. It reports false if none is still unproven.
+func (b *Beam) WriteOffPacket(now mono.Time, i Index, path *Path, from session.Address, bytes uint64) bool {
+	p := b.at(now, i)
+	if p.flows == nil || p.exemptionOf(from) != session.Charged {
+		return false
 	}
+	u := &p.relayed.unproven
+	counts := []*count{p.flows.received}
+	if receipt := p.latestReceiptFrom(from); receipt != nil {
+		counts = append(counts, receipt)
+	}
+	var found []*rise
+	for _, n := range counts {
+		at := slices.IndexFunc(u.rises, func(r rise) bool { return r.count == n && r.path == path && r.open() && r.bytes >= bytes })
+		if at < 0 {
+			return false
+		}
+		found = append(found, &u.rises[at])
+	}
+	for _, r := range found {
+		r.bytes -= bytes
+		p.uncount(r.count, bytes)
+		u.notePartLost(*r, bytes)
+	}
+	p.wallet.tellOfCredit(p)
+	p.outdate()
+	return true
 }
 
 // takeBack takes bytes off a count and off its latest rises, so that no write-off takes them off again.

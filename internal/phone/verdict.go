@@ -38,6 +38,16 @@ func (v *verdicts) noteLost(lost func(rise) bool) {
 	}
 }
 
+// notePartLost follows the writing off of some of a rise's bytes.
+func (v *verdicts) notePartLost(of rise, bytes uint64) {
+	for i, r := range v.lent {
+		if r.count == of.count && r.path == of.path && r.round == of.round && v.lost[i]+bytes <= r.bytes {
+			v.lost[i] += bytes
+			return
+		}
+	}
+}
+
 // noteUnsent follows the taking back of a count's latest bytes.
 func (v *verdicts) noteUnsent(n *count, bytes uint64) {
 	for i, r := range slices.Backward(v.lent) {

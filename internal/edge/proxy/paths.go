@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
@@ -28,7 +29,13 @@ func (p *Proxy) WriteOff(now mono.Time, id UE, path *Path, round uint64) {
 	}
 }
 
-// WriteOffAll does that for every UE, also those that have ended and are handing in their counts.
+// WriteOffPacket takes one packet off a UE's counts, and reports whether it could. Its bytes must still be unproven on that path.
+func (p *Proxy) WriteOffPacket(now mono.Time, id UE, path *Path, from session.Address, bytes int) bool {
+	p.now = now
+	return p.find(id) != nil && p.beam.WriteOffPacket(now, id.index(), path, from, uint64(bytes))
+}
+
+// WriteOffAll is WriteOff for every UE, also those that have ended and are handing in their counts.
 func (p *Proxy) WriteOffAll(now mono.Time, path *Path, round uint64) {
 	for _, u := range p.ues {
 		if u != nil {
