@@ -27,13 +27,13 @@ A stray is billed at the source, and two edges must bring it to the target gNB. 
 
 **Unbilled downlink (2650, 2524, 792).** In the starved run 45,922 bytes were unbilled. That is to the byte what one successor had taken back, at a takeover that no fault had caused. Twelve UEs lacked 1 to 11 packets. Three lacked 52 to 170, and 170 frames are the 15 kB of 2650. A member asked whether it might send once for each turn, and a turn with a backlog has many pieces. One that was paused in the first sent all the others after its mirror had taken them off the bills. It now asks before each piece. That cause is from the code, and the run has no record of the pause itself.
 
-A takeover that starvation causes still leaves its one piece. That is a stated limit, but the lab allows it only for takeovers that a scenario orders. The peak had twelve others.
+A takeover that starvation causes still leaves its one piece. That is a stated limit, but the lab allows it only for takeovers that a scenario orders. The peak had twelve others. With the fixes, a run with pauses of single members had nine, and exact bills. The starved run broke no promise. A starved audit, seed 151, lacked 1.3 kB for one UE, where it had lacked 2 to 18 kB for three.
 
 | pauses of up to 350 ms | bills wrong | `single_owner` | `stale_rejected` |
 |---|---|---|---|
 | Before | 5 | 28 | 41 |
 | With 2547, 2730, 2731 and the first rule below | 0 | 12 | 16 |
-| With both rules, beside other load on its five processors | 0 | 81 | 96 |
+| With the second too, beside other load on its five processors | 0 | 81 | 96 |
 
 With pauses of up to 2.5 s, the second rule took `single_owner` from 190 to 0. These are single runs. A pause that strikes a waiting turn gives dozens at once.
 
@@ -43,9 +43,11 @@ A target goes on 100 ms after its UE has come, with no word from the source, or 
 
 1. **It read its packets before N2.** It now counts none for a lent UE unless it has acted on every status transfer that came 40 ms before.
 2. **An empty socket did not mean that it had heard all.** A gNB's SCTP stops in the stall, and the rest took 100 ms to come. After a stall of 100 ms those UEs now wait for fresh uplink, or for half as long as the stall lasted.
-3. **The packet had been counted before the stall, and leaves after it.** This is left.
+3. **The packet had been counted before the stall, and leaves after it.** A frame that comes back from the old gNB over 50 ms after the last was counted is now dropped, and written off. Nobody could play it. That is exact, since the Echo Response that would prove it comes behind it. Data is left: to drop it would turn a late packet into a lost one.
 
-**No core can close the third.** Take a source that has passed its last check, however late that is, and is paused before its write. The target cannot tell it from a dead one, and must go on. N3 has no fence: a gNB takes any packet for a tunnel that it has, and only the paused source can release that tunnel. If the gNBs forward directly, no edge sees the packet again. A slow N3 or a lost status transfer has the same effect with no pause at all.
+Side by side, on two processors each and with 160 pauses, the third rule took `single_owner` from 23 to 5, and `stale_rejected` from 28 to 5. It wrote off 4,724 frames, and every bill was exact. The five were not traced to data one by one.
+
+**No core can close the third for every gNB.** Take a source that has passed its last check, however late that is, and is paused before its write. The target cannot tell it from a dead one, and must go on. N3 has no fence: a gNB takes any packet for a tunnel that it has, and only the paused source can release that tunnel. If the gNBs forward directly, no edge sees the packet again. A slow N3 or a lost status transfer has the same effect with no pause at all.
 
 **The bound.** It takes a UE that is still served 40 ms after its command, and a source whose output or N2 is then held up for over 60 ms. It concerns only the turns that were counted and had not left: at most 45 ms of them while there is a mirror. The core carried each packet while its epoch was valid, within the source's slice of the credit. The UE gets it late and once, and pays once. No run doubled a packet or a byte.
 
@@ -54,8 +56,6 @@ A target goes on 100 ms after its UE has come, with no word from the source, or 
 | Look again just before the write, and drop and take back what is late | It narrows the window from some turns to one system call. But an edge whose turns all take 90 ms would then silence every call that has its command, and those are heard today. |
 | A target that has gone on drops the strays, and the source takes them off its count | Exact where the gNBs forward through the edges. But a stray can come back before the source has frozen, and its bytes may be reported by then. Freezing at a stray would drop the calls of gNBs that forward early. |
 | The target counts strays, and not the source | It cures that, but the same bytes can then be spent twice. It needs a model. |
-
-The last two turn a late packet into a lost one.
 
 ## `atomic_handover`
 

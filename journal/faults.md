@@ -911,7 +911,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
 | 2262 | [Starved edges stranded credit](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | One cause is fixed, and 2522 was another | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
 | 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed. [The rest is a limit](a-slow-edge-and-the-last-packets.md#2523s-rest-is-no-fault-of-its-own) | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
-| 2524 | [Unbilled downlink on starved processors](a-slow-edge-and-the-last-packets.md#bills) | Traced to takeovers, and so 2650 and a limit. **Open** until those runs are played again | None |
+| 2524 | [Unbilled downlink on starved processors](a-slow-edge-and-the-last-packets.md#bills) | Traced to takeovers in the lab, and so 2650 and a limit. **Open** in the audit | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed. A cut within 200 ms of the command, or after it, is a limit. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
@@ -932,7 +932,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2543 | A history listed a drop if a target edge stalled just before a call came, though its source had served it meanwhile | Fixed: the last state says how long the UE stayed | `TestAStallBeforeACallLeavesIsNoDropInItsHistory` |
 | 2548 | `conditional-storm` misses its bound on the gap | **Open** | None |
 | 2547 | [A forwarded frame came after its UE's credit had ended, and was billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: the session's release waits for it | `TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst` |
-| 2546 | [A source that had stalled delivered under the old epoch](a-slow-edge-and-the-last-packets.md#packets-under-the-old-epoch-2546) | Fixed for what it counts after the stall. What it had counted before is **open** | `TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft`, `TestASourceThatHasStalledWaitsForItsGNBsBacklog` |
+| 2546 | [A source that had stalled delivered under the old epoch](a-slow-edge-and-the-last-packets.md#packets-under-the-old-epoch-2546) | Fixed for what it counts after the stall, and for voice that is handed back. The rest is **open** | `TestFramesThatReachTheOldGNBLateAreNeitherHeardNorBilled`, `TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft`, `TestASourceThatHasStalledWaitsForItsGNBsBacklog` |
 | 2545 | A busy target went on without the last state of a call that had stopped sending, as one does whose credit has just ended. It then held the last bytes for the source, and the UE was neither served nor told. | Fixed: both edges take the same UEs for calls | `TestTheLastStateOfAUEThatOnlyListensPassesOtherMessages` |
 | 2544 | A source sent downlink after a UE that left at once. A stall could hold that up until the target had gone on, which breaks `single_owner`. | Fixed for ordinary handovers: downlink pauses at every command | `TestNothingIsSentAfterAUEThatLeavesAtOnce` |
 | 2542 | A successor could garble a request for a session that had crossed Handover Command, so that the UE had to repeat it | Fixed: it is copied out of its record | `TestARestoredRequestOutlivesALongerRecord` |
