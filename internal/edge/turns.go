@@ -79,6 +79,7 @@ func (e *Edge) commandBeside(u, peer *ue, at *Edge) {
 	case peer.departure == nil || peer.departure.ready == nil:
 		e.commandAt(u, e.waitForPeer(u, peer))
 	case peer.departure.to == d.to:
+		d.together, peer.departure.together = true, true
 		at.commandAt(peer, e.now)
 		e.commandAt(u, e.now)
 	case e.goesToGround(d):
@@ -123,7 +124,7 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 // spoke follows an uplink frame of voice.
 func (e *Edge) spoke(u *ue) {
 	u.voice.spoke = e.now
-	if d := u.voice.awaitedBy; d != nil && !e.uplinkGains(u, d) {
+	if d := u.voice.awaitedBy; d != nil && !d.together && !e.uplinkGains(u, d) {
 		e.cue(u, u.voice.listened, 0)
 	}
 }
@@ -133,6 +134,8 @@ func (e *Edge) listened(u *ue) {
 	u.voice.listened = e.now
 	switch d := u.voice.awaitedBy; {
 	case d == nil:
+	case d.together:
+		e.withPeer(u, func(peer *ue, at *Edge) { e.cueBoth(u, peer, at) })
 	case e.uplinkGains(u, d):
 		e.cue(u, 0, n3Lead)
 	default:
@@ -148,15 +151,27 @@ func (e *Edge) goesToGround(d *departure) bool {
 	return e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground)
 }
 
+// cueBoth follows a downlink frame of one of two ends that go together. peer may be nil.
+func (e *Edge) cueBoth(u, peer *ue, at *Edge) {
+	if peer == nil || peer.voice.awaitedBy == nil {
+		e.cue(u, 0, n3Lead)
+	} else if e.cue(u, peer.voice.listened, n3Lead) {
+		at.cue(peer, 0, n3Lead)
+	}
+}
+
 // cue has a waiting command go after lead, unless the other direction's next frame is the better one to follow. That had its last at some time.
-func (e *Edge) cue(u *ue, other mono.Time, lead time.Duration) {
+// It reports whether it has.
+func (e *Edge) cue(u *ue, other mono.Time, lead time.Duration) bool {
 	switch age := e.now.Sub(other); {
-	case u.voice.awaitedBy != u.departure:
+	case u.voice.awaitedBy == nil || u.voice.awaitedBy != u.departure:
 		u.voice.awaitedBy = nil
 	case other == 0 || age+lead <= closeBehind || age >= frameWait:
 		u.voice.awaitedBy = nil
 		e.promptly(&u.timer, lead, func() { e.commandNow(u) })
+		return true
 	}
+	return false
 }
 
 func (e *Edge) commandNow(u *ue) {
