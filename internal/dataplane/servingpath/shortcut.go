@@ -53,21 +53,38 @@ func (p *Path) takeShortcuts(known *partner, f *frame.Frame) {
 	if known.elsewhere == nil || f.Packet.Class != frame.Voice {
 		return
 	}
-	grounded := func(core session.CoreID) bool { return p.links.Topology.Is(core, federation.Ground) }
 	for _, place := range known.elsewhere {
-		if place.shard == 0 || grounded(place.shard.Core()) && grounded(p.links.Self.Core()) {
+		if place.shard == 0 || p.isGround(place.shard) && p.isGround(p.links.Self.Shard()) {
 			continue
 		}
 		seeks := p.now().Sub(place.foundAt) / seekEvery
 		if p.within(lately, place.foundAt) || p.within(seekFor, known.soughtAt) && (seeks < eagerSeeks || seeks%idleSeeks == 0) {
-			p.links.Send(p.links.Pick(place.shard, known.address, 0, f.Leg), f)
+			p.takeShortcut(place.shard, f)
 		}
 	}
 }
 
+// takeShortcut sends one leg's copy. To or from the ground both take the direct link, since only one replica is at that core's own site.
+func (p *Path) takeShortcut(to session.ShardID, f *frame.Frame) {
+	route := f.Leg
+	if p.isGround(to) || p.isGround(p.links.Self.Shard()) {
+		route = 0
+	}
+	p.links.SendBy(route, p.replicaAt(to, f.Packet.Destination, f.Leg), f)
+}
+
+// replicaAt returns the replica of another core's shard that a phone is likely to use for a leg.
+func (p *Path) replicaAt(shard session.ShardID, a session.Address, leg session.Leg) session.NodeID {
+	const allUp = ^session.ReplicaSet(0)
+	t := p.links.Topology
+	return p.links.Pick(shard, a, t.LegsNearEdge(shard, a.Replicas(max(t.Replicas(shard), 1)), allUp), leg)
+}
+
+func (p *Path) isGround(s session.ShardID) bool { return p.links.Topology.Is(s.Core(), federation.Ground) }
+
 // briefTarget follows a voice frame, and tells the sender's next shard each place of its partner.
 func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
-	if b.Grant.Target == 0 || f.Packet.Class != frame.Voice || !p.leaving(b) && f.Packet.Number%rehearseEvery != 0 {
+	if b.Grant.Target == 0 || f.Packet.Class != frame.Voice || !p.movesNext(b) && f.Packet.Number%rehearseEvery != 0 {
 		return
 	}
 	known := &b.traffic.partner
@@ -75,7 +92,7 @@ func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
 		if p.within(lately, foundAt) && shard.Core() != b.Grant.Target.Core() {
 			word := answerTo(f)
 			word.Leg, word.Target = f.Leg, shard
-			p.links.Send(p.links.Pick(b.Grant.Target, b.Address, 0, f.Leg), &word)
+			p.links.Send(p.replicaAt(b.Grant.Target, b.Address, f.Leg), &word)
 		}
 	}
 	tell(known.shard, known.foundAt)
@@ -84,6 +101,14 @@ func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
 			tell(place.shard, place.foundAt)
 		}
 	}
+}
+
+// movesNext reports whether a phone is leaving, or has a grant and has just been left behind by its partner. An edge gives no other warning.
+func (p *Path) movesNext(b *bearer) bool {
+	if p.leaving(b) {
+		return true
+	}
+	return b.Grant.Target != 0 && b.traffic != nil && p.within(leavingFor, b.traffic.partner.foundAt) && !p.within(servedFor, b.traffic.partner.servedAt)
 }
 
 // otherPlace returns the other shard of a handover that a receiver is in or has staged, or zero.
@@ -108,7 +133,7 @@ func (p *Path) visitFromAfar(from session.NodeID, to *bearer, f *frame.Frame) {
 		answer.Target = p.links.Self.Shard()
 		p.links.Send(from, &answer)
 	}
-	if p.leaving(to) {
+	if p.movesNext(to) {
 		answer.Target = to.Grant.Target
 		p.links.Send(from, &answer)
 	}
