@@ -38,6 +38,8 @@ type World struct {
 	OnPacket func(packet []byte)
 	// Drop, if it is set, says which datagrams are lost.
 	Drop func(from, to netip.AddrPort) bool
+	// Latency, if it is set, takes the place of Delay.
+	Latency func(from, to netip.AddrPort) time.Duration
 
 	t           testing.TB
 	elapsed     time.Duration
@@ -154,7 +156,11 @@ func (w *World) Listen(id session.NodeID, receive func(udp.Datagram)) (Socket, m
 func (s Socket) Send(to netip.AddrPort, data []byte) {
 	if receive := s.w.sockets[to]; receive != nil && (s.w.Drop == nil || !s.w.Drop(s.address, to)) {
 		d := udp.Datagram{From: s.address, Data: slices.Clone(data)}
-		s.w.After(Delay, func() { receive(d) })
+		delay := Delay
+		if s.w.Latency != nil {
+			delay = s.w.Latency(s.address, to)
+		}
+		s.w.After(delay, func() { receive(d) })
 	}
 }
 
