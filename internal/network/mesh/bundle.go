@@ -153,6 +153,9 @@ func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 	if p.current != nil && b == p.bundles[forVoice] && p.table.triesDirect(now) {
 		m.transmitPadding(now, p, b)
 	}
+	if p.current != nil && b == p.bundles[forVoice] && b.frames > 0 && m.copiesDirect(now, p) {
+		m.courier.send(p.id, nil, m.seal(now, p, class(m.markFor(now, p, p.table.direct(), b.mark)), flagStray, 0, b.plain[:plainHeader+b.size]))
+	}
 	switch {
 	case p.current != nil && b == p.bundles[forSecond] && p.table.secondTwice():
 		m.transmitTwice(now, p, b)
@@ -172,6 +175,13 @@ func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 		m.touch(p)
 	}
 	b.clear()
+}
+
+// copiesDirect reports whether frames that take a detour are to try the direct link too. Those between two edges are few, each is
+// taken any number of times, and a call is silent until one comes. A stall is enough to put that link on probation for seconds.
+func (m *Mesh) copiesDirect(now mono.Time, p *peer) bool {
+	t, edges := &p.table, m.chart.topology
+	return t.first() != t.direct() && edges.CoreOfEdge(p.id) != 0 && edges.CoreOfEdge(m.self) != 0 && !t.direct().wasThin(now)
 }
 
 // transmit sends a bundle, even an empty one, by a route. It adds a report if one is due and fits.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
 
@@ -94,5 +95,34 @@ func TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer(t *testing.T) {
 	n.run(time.Second)
 	if a.count[segmentsResent] == resent || pacer.window < before/3 {
 		t.Errorf("it has resent %d segments, and its window has gone from %d to %d", a.count[segmentsResent]-resent, before, pacer.window)
+	}
+}
+
+// Fault 2952.
+func TestFramesBetweenEdgesTakeADirectLinkThatIsOnProbation(t *testing.T) {
+	n, a, b := edgePair(t)
+	sentAt, quickest := []mono.Time{}, map[int]time.Duration{}
+	b.onFrame = func(_ session.NodeID, frame []byte) {
+		if i := int(frame[0])<<8 | int(frame[1]); quickest[i] == 0 {
+			quickest[i] = n.now.Sub(sentAt[i])
+		}
+	}
+	n.every(5*ms, func() {
+		a.frame(b.id, []byte{byte(len(sentAt) >> 8), byte(len(sentAt))})
+		sentAt = append(sentAt, n.now)
+	})
+	n.run(time.Second)
+	n.cut(n.edges[:1], n.edges[1:], true)
+	n.run(300 * ms)
+	n.cut(n.edges[:1], n.edges[1:], false)
+	healed := len(sentAt)
+	n.run(time.Second)
+	if len(a.via(b)) == 0 {
+		t.Fatal("the link is not on probation")
+	}
+	for i := healed; i < len(sentAt)-20; i++ {
+		if quickest[i] == 0 || quickest[i] > 17*ms {
+			t.Fatalf("frame %d after the cut took %v", i-healed, quickest[i])
+		}
 	}
 }
