@@ -32,7 +32,7 @@ type departure struct {
 	givesUpAt mono.Time      // on a target that is silent, or zero
 	began     mono.Time
 	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
-	together  bool       // that is the turn of the other end of its call too
+	company   company    // in that turn
 	askedBy   n2.AMFID   // the target's connection that has last fetched the UE, or zero
 	idle      bool       // there is no gNB in it: see idlemove.go
 	local     bool       // the target is this edge's too

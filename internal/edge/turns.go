@@ -20,6 +20,8 @@ const (
 	frameWait = 30 * time.Millisecond
 	// closeBehind is a little over half the time between two frames.
 	closeBehind = 11 * time.Millisecond
+	// partingLead favours the uplink of an end that goes apart. Its path grows by a crosslink, which its downlink had to cross anyway.
+	partingLead = 4 * time.Millisecond
 	// n3Lead keeps the command from overtaking that frame in the gNB.
 	n3Lead = time.Millisecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
@@ -35,6 +37,15 @@ type turn struct {
 	notBefore mono.Time
 	waitedIn  window // it waits for its peer once in a window, since a gNB that loses patience cancels and asks again
 }
+
+// company is how a UE goes, beside the other end of its call.
+type company uint8
+
+const (
+	alone    company = iota // that is not at this edge
+	together                // they are told to go at one instant
+	apart
+)
 
 // peerOf returns the other end of a UE's call, if that is in this lane too and has not been told to go.
 func (e *Edge) peerOf(u *ue) *ue {
@@ -77,15 +88,18 @@ func (e *Edge) commandBeside(u, peer *ue, at *Edge) {
 	case peer == nil:
 		e.commandAt(u, u.turn.notBefore)
 	case peer.departure == nil || peer.departure.ready == nil:
+		d.company = apart
 		e.commandAt(u, e.waitForPeer(u, peer))
 	case peer.departure.to == d.to:
-		d.together, peer.departure.together = true, true
+		d.company, peer.departure.company = together, together
 		at.commandAt(peer, e.now)
 		e.commandAt(u, e.now)
 	case e.goesToGround(d):
+		d.company = apart
 		at.commandAt(peer, e.now)
 		e.commandAt(u, e.now.Add(turnLength))
 	default:
+		d.company = apart
 		e.commandAt(u, e.now)
 		at.commandAt(peer, e.now.Add(turnLength))
 	}
@@ -124,8 +138,8 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 // spoke follows an uplink frame of voice.
 func (e *Edge) spoke(u *ue) {
 	u.voice.spoke = e.now
-	if d := u.voice.awaitedBy; d != nil && !d.together && !e.uplinkGains(u, d) {
-		e.cue(u, u.voice.listened, 0)
+	if d := u.voice.awaitedBy; d != nil && d.company != together && !e.uplinkGains(u, d) && e.isBehind(u.voice.listened, closeBehind+d.uplinkLead()) {
+		e.cue(u, 0)
 	}
 }
 
@@ -134,13 +148,19 @@ func (e *Edge) listened(u *ue) {
 	u.voice.listened = e.now
 	switch d := u.voice.awaitedBy; {
 	case d == nil:
-	case d.together:
+	case d.company == together:
 		e.withPeer(u, func(peer *ue, at *Edge) { e.cueBoth(u, peer, at) })
-	case e.uplinkGains(u, d):
-		e.cue(u, 0, n3Lead)
-	default:
-		e.cue(u, u.voice.spoke, n3Lead)
+	case e.uplinkGains(u, d) || e.isBehind(u.voice.spoke, closeBehind-n3Lead-d.uplinkLead()):
+		e.cue(u, n3Lead)
 	}
+}
+
+// uplinkLead returns how much more the uplink's frames count than the downlink's.
+func (d *departure) uplinkLead() time.Duration {
+	if d.company == apart {
+		return partingLead
+	}
+	return 0
 }
 
 func (e *Edge) uplinkGains(u *ue, d *departure) bool {
@@ -151,27 +171,29 @@ func (e *Edge) goesToGround(d *departure) bool {
 	return e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground)
 }
 
+// isBehind reports whether a direction had its last frame within some time, or has paused. If not, its next is the better one to follow.
+func (e *Edge) isBehind(last mono.Time, within time.Duration) bool {
+	age := e.now.Sub(last)
+	return last == 0 || age <= within || age >= frameWait
+}
+
 // cueBoth follows a downlink frame of one of two ends that go together. peer may be nil.
 func (e *Edge) cueBoth(u, peer *ue, at *Edge) {
-	if peer == nil || peer.voice.awaitedBy == nil {
-		e.cue(u, 0, n3Lead)
-	} else if e.cue(u, peer.voice.listened, n3Lead) {
-		at.cue(peer, 0, n3Lead)
+	switch {
+	case peer == nil || peer.voice.awaitedBy == nil:
+		e.cue(u, n3Lead)
+	case e.isBehind(peer.voice.listened, closeBehind-n3Lead):
+		e.cue(u, n3Lead)
+		at.cue(peer, n3Lead)
 	}
 }
 
-// cue has a waiting command go after lead, unless the other direction's next frame is the better one to follow. That had its last at some time.
-// It reports whether it has.
-func (e *Edge) cue(u *ue, other mono.Time, lead time.Duration) bool {
-	switch age := e.now.Sub(other); {
-	case u.voice.awaitedBy == nil || u.voice.awaitedBy != u.departure:
-		u.voice.awaitedBy = nil
-	case other == 0 || age+lead <= closeBehind || age >= frameWait:
-		u.voice.awaitedBy = nil
+// cue has a command that waits for a frame go after lead.
+func (e *Edge) cue(u *ue, lead time.Duration) {
+	if d := u.voice.awaitedBy; d != nil && d == u.departure {
 		e.promptly(&u.timer, lead, func() { e.commandNow(u) })
-		return true
 	}
-	return false
+	u.voice.awaitedBy = nil
 }
 
 func (e *Edge) commandNow(u *ue) {
