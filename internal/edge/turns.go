@@ -16,8 +16,8 @@ import (
 // left. So the command goes just behind whichever direction's frame follows the other's closely. On the way to the ground, uplink for
 // the data network gains more than it loses, and only the downlink counts.
 const (
-	// frameWait is how long after a frame the next is waited for.
-	frameWait = 30 * time.Millisecond
+	// frameWait is how long after a frame the next is waited for. A fault can make it late, and a handover would add to that silence.
+	frameWait = 60 * time.Millisecond
 	// closeBehind is a little over half the time between two frames.
 	closeBehind = 11 * time.Millisecond
 	// partingLead favours the uplink of an end that goes apart. Its path grows by a crosslink, which its downlink had to cross anyway.
