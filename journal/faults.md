@@ -1074,3 +1074,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2910 | A phone that had woken its grant at a shard whose log stood still was not stopped by new keys: the recall went to the core that it had left. It sent to other phones until that log moved. | Fixed: the holders of its grants are told too | `TestAPhoneIsStoppedThatHasWokenItsGrantWhereTheLogStandsStill` |
 | 2912 | Nor did a bar stop such a phone, once its home had withdrawn that grant | Fixed: a change goes also to a shard that has yet to confirm the withdrawal | The same |
 | 2913 | A successor forgot that a UE was due at its standby edge, and replaced that copy with a sealed one, from which no late UE is paged | Fixed: the record says so | Seed 200502 of `TestEdgeSeeds` |
+| 2950 | [The two ends of a call that were to move together went up to 30 ms apart](what-the-gap-waits-for.md) | Fixed | `TestEachKindOfCallMovesWithinItsGap` |
+| 2951 | [A UE that followed its partner's move to the ground missed the shortcuts](what-the-gap-waits-for.md) | Fixed | `TestEachKindOfCallMovesWithinItsGap` |
+| 2952 | [After a stall, both copies of each last state took a detour for 2 s](what-the-gap-waits-for.md) | Fixed | `TestFramesBetweenEdgesTakeADirectLinkThatIsOnProbation` |
+| 2953 | [A Handover Command went into a silence that a cut had just begun](what-the-gap-waits-for.md) | Fixed | `TestNoCommandGoesIntoASilenceThatHasJustBegun` |
