@@ -80,7 +80,9 @@ func (p *Path) replicaAt(shard session.ShardID, a session.Address, leg session.L
 	return p.links.Pick(shard, a, t.LegsNearEdge(shard, a.Replicas(max(t.Replicas(shard), 1)), allUp), leg)
 }
 
-func (p *Path) isGround(s session.ShardID) bool { return p.links.Topology.Is(s.Core(), federation.Ground) }
+func (p *Path) isGround(s session.ShardID) bool {
+	return p.links.Topology.Is(s.Core(), federation.Ground)
+}
 
 // briefTarget follows a voice frame, and tells the sender's next shard each place of its partner.
 func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
