@@ -125,6 +125,9 @@ func (s *Lanes) SkipRounds(n uint64) {
 // SkipSerials goes on as if the edge had had so many more connections.
 func (s *Lanes) SkipSerials(n uint64) { s.all(s.now, func(*Edge) {}); s.front.serials.last += n }
 
+// Serial returns the latest that the edge has given out.
+func (s *Lanes) Serial() uint64 { return s.front.serials.latest() }
+
 // AgeSerials goes on as if the core had given the first serial so much earlier.
 func (s *Lanes) AgeSerials(d time.Duration) {
 	s.front.serials.doubtedUntil = s.front.serials.doubtedUntil.Add(-d)

@@ -159,12 +159,21 @@ func (e *Edge) releaseOldIDs(last uint64) {
 	for _, g := range e.gnbs {
 		old = append(old, g.inOrder(isOld)...)
 	}
-	for _, c := range old[:min(len(old), sweepLength)] {
+	found := len(old)
+	old = slices.DeleteFunc(old, (*connection).isAttaching) // they are left for a later sweep
+	old = old[:min(len(old), sweepLength)]
+	for _, c := range old {
 		e.release(c, n2.ReleasedByCore)
 	}
-	if len(old) <= sweepLength {
+	if len(old) == found {
 		e.idSweep.sweptAt = last
 	}
+}
+
+// isAttaching reports whether the UE is registering, or getting a session. If it were released now it would wait 10 s or more to ask again.
+// An ID that was guessed can be old so soon.
+func (c *connection) isAttaching() bool {
+	return c.ue.registration != nil || c.ue.procedure == accepting || c.establishing != [len(c.establishing)]*sessionRequest{}
 }
 
 // mayShareID reports whether a gNB may have another UE under a connection's ID, from an earlier process. NG Setup ends those.

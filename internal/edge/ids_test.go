@@ -149,6 +149,21 @@ func TestNoConnectionOutlastsTheSerials(t *testing.T) {
 	}
 }
 
+// Bug 2980. Half of all guessed IDs are old as soon as the core has answered. A UE that is released as it asks for its session waits for T3580.
+func TestAnOldIDIsKeptUntilItsUEHasAttached(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	for offset := time.Duration(0); offset < 100*ms; offset += ms {
+		p := r.newPhone()
+		r.wait(offset)
+		opened := r.a.Serial()
+		p.SwitchOn(r.a1.GNB)
+		r.Await(second, "the UE has an ID", func() bool { return r.a.Serial() != opened })
+		r.a.SkipSerials(5 << 22 / 8)
+		r.Await(second, "the old connection ends", func() bool { return !p.Connected() })
+		r.require(p.Address.IsValid(), "a UE that was switched on at %v is released before it has a session", offset)
+	}
+}
+
 // Bug 891. A new federation is in the same position: neither its edge nor that one's core has a serial.
 func TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother(t *testing.T) {
 	file := rigFile(1, federation.Access{}, federationtest.Other.Core())

@@ -254,7 +254,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
 		return err
 	}
-	if needed := r.Plan.Processors(len(r.nodes) + len(r.edges) + len(r.crowds)); !r.shared() && needed > len(r.processors) {
+	if needed := r.Plan.Processors(len(r.nodes) + len(r.edges)/federation.MaxMembers + len(r.crowds)); !r.shared() && needed > len(r.processors) {
 		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
 			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(r.processors), r.Plan.Groups[0].Name)
 	}
