@@ -1078,3 +1078,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2951 | [A UE that followed its partner's move to the ground missed the shortcuts](what-the-gap-waits-for.md) | Fixed | `TestEachKindOfCallMovesWithinItsGap` |
 | 2952 | [After a stall, both copies of each last state took a detour for 2 s](what-the-gap-waits-for.md) | Fixed | `TestFramesBetweenEdgesTakeADirectLinkThatIsOnProbation` |
 | 2953 | [A Handover Command went into a silence that a cut had just begun](what-the-gap-waits-for.md) | Fixed | `TestNoCommandGoesIntoASilenceThatHasJustBegun` |
+| 2980 | [A new edge released UEs as they asked for their sessions, and they waited 15 s](a-newcomers-try.md#bug-2980) | Fixed | `TestAnOldIDIsKeptUntilItsUEHasAttached` |
+| 2981 | On two processors the demo called the machine too small, and advised flags that it lacks | Fixed: the estimate counts a pair once | `baton demo` on two processors |
