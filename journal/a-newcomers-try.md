@@ -21,7 +21,7 @@ A model that had not seen Baton began at the README and typed what the pages say
 
 ## The reference
 
-These 52 statements were tried against a running federation.
+These 52 statements were tried against a running federation, except the rate, which was read in the code.
 
 | Page | Statements |
 |---|---|
