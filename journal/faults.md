@@ -1080,3 +1080,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2953 | [A Handover Command went into a silence that a cut had just begun](what-the-gap-waits-for.md) | Fixed | `TestNoCommandGoesIntoASilenceThatHasJustBegun` |
 | 2980 | [A new edge released UEs as they asked for their sessions, and they waited 15 s](a-newcomers-try.md#bug-2980) | Fixed | `TestAnOldIDIsKeptUntilItsUEHasAttached` |
 | 2981 | On two processors the demo called the machine too small, and advised flags that it lacks | Fixed: the estimate counts a pair once | `baton demo` on two processors |
+| 2954 | [An idle UE that had not moved 15 s after its window was never moved](what-the-gap-waits-for.md#idle-moves) | Fixed: its edge keeps the window for 5 minutes | `TestIdleMoves` |
+| 2955 | [The last idle moves were due with only 15% of the window left](what-the-gap-waits-for.md#idle-moves) | Fixed: 30% | `TestIdleMoves` |

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
@@ -103,6 +104,27 @@ var idleMoveStories = []story{
 		p.Camp(r.b1.GNB)
 		r.ping(p)
 		r.requireUnbroken(p)
+	}},
+	{"and once its home is, however long after the window (fault 2954)", func(r *rig) {
+		crowd := r.sleepers(5, 7)
+		r.announce(r.a, r.b, 7, 2*second, 2*second)
+		r.wait(2 * second)
+		r.cutOff(federationtest.Ground)
+		r.wait(40 * second)
+		r.require(r.b.Status().Registered == 0, "a UE has moved with no secret")
+		r.Drop = nil
+		r.Await(15*second, "they have moved", func() bool { return r.b.Status().Registered == len(crowd) })
+		for _, p := range crowd {
+			p.Camp(r.b1.GNB)
+			r.ping(p)
+			r.requireUnbroken(p)
+		}
+	}},
+	{"all are due with over a quarter of the window left (fault 2955)", func(r *rig) {
+		crowd := r.sleepers(50, 7)
+		r.announce(r.a, r.b, 7, 2*second, 10*second)
+		r.wait(9500 * ms)
+		r.require(r.b.Status().Registered == len(crowd), "%d have moved", r.b.Status().Registered)
 	}},
 	{"a UE that has travelled is fetched when it speaks", func(r *rig) {
 		p := r.served(r.a1)

@@ -10,11 +10,13 @@ import (
 )
 
 // A gNB hands its connected UEs over when its satellite sets. An idle UE changes satellite without a word, so its edge
-// moves its context, by the core's coverage plan. Idle moves are spread over the later part of a window, and leave the
-// first to calls. From when a move is known, its target also keeps a dormant record of each UE: see rescue.go.
+// moves its context, by the core's coverage plan. Idle moves are spread over the middle of a window, and leave the
+// first part to calls and the last to those that are late. From when a move is known, its target also keeps a dormant record of each UE: see rescue.go.
 const (
 	idleMovesFrom  = 35 // per cent of the window
-	idleMovesUntil = 85
+	idleMovesUntil = 70
+	// overdueFor is how long after its window a UE is still moved. By then the next satellite may have set too.
+	overdueFor = 5 * time.Minute
 	// idleRetry is how long after a failure the next try is, at least.
 	idleRetry = 500 * time.Millisecond
 	// A new plan is applied to sweepStep UEs every sweepEvery, so that neither voice nor the mesh waits behind it.
@@ -115,6 +117,9 @@ func (e *Edge) sweep() {
 // followPlan finds the window by which a UE has to leave. One that had closed when the UE was last heard here does not count.
 func (e *Edge) followPlan(u *ue) {
 	var next window
+	if e.isOverdue(u) {
+		next = u.window
+	}
 	for _, w := range e.plan.windows[u.cell] {
 		if e.plan.at(w.closesUnixMs) > u.hereSince {
 			next = w
@@ -131,6 +136,14 @@ func (e *Edge) followPlan(u *ue) {
 	if u.conn == nil {
 		e.planMove(u, 0)
 	}
+}
+
+// isOverdue reports whether an idle UE has yet to leave by a window that has closed, which the core soon stops telling of.
+// One whose target is out of reach is better off with a keeper.
+func (e *Edge) isOverdue(u *ue) bool {
+	closed := e.plan.at(u.window.closesUnixMs)
+	return u.window.to != 0 && u.conn == nil && u.hereSince < closed && closed <= e.now && e.now.Sub(closed) < overdueFor &&
+		e.proxy.Mesh().Reachable(u.window.to)
 }
 
 // planMove sets when an idle UE's context is to move, no sooner than after wait.
