@@ -31,7 +31,7 @@ func (u *UE) hear(pdu []byte) {
 	u.secured = u.secured || header != nas.SecHdrTypePlainNas
 	switch m := m.(type) {
 	case *nas.IdReq:
-		u.say(&nas.IdRsp{MobileId: u.suci()})
+		u.say(&nas.IdRsp{MobileId: u.identity()})
 	case *nas.AuthReq:
 		u.askSIM(m)
 	case *nas.AuthRej:
