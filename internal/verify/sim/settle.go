@@ -83,9 +83,11 @@ func (w *world) demandRest() {
 
 func (w *world) awaitRest() {
 	var waiting string
-	var onlySpares bool
+	var allElseRested bool
 	atRest := func() bool {
+		var onlySpares bool
 		waiting, onlySpares = w.unrest()
+		allElseRested = allElseRested || onlySpares
 		return waiting == ""
 	}
 	if w.await(restLimit, atRest) {
@@ -95,7 +97,7 @@ func (w *world) awaitRest() {
 	for _, e := range w.edges {
 		sparesEndBy = max(sparesEndBy, e.sparesEndBy)
 	}
-	if !onlySpares || w.now >= sparesEndBy || !w.await(sparesEndBy-w.now, atRest) {
+	if !allElseRested || w.now >= sparesEndBy || !w.await(sparesEndBy-w.now, atRest) {
 		w.fail("progress", "%s", waiting)
 	}
 }
