@@ -70,7 +70,7 @@ func (c *chaos) endAssociation(t *tower) {
 	c.mark("an association ends")
 	c.log("gNB %d gives its association up", t.listed.ID)
 	t.association, t.gnb.Ready, t.n2Up.waiting, t.n2Down.waiting = 0, false, nil, nil
-	if c.chance(0.5) {
+	if t.endedUnseen = !c.chance(0.5); !t.endedUnseen {
 		s.input(s.loop, func(now mono.Time) {
 			t.rounds = append(t.rounds, round{endedAt: c.now}) // the edge now takes the gNB for dead
 			s.whole.AssociationDown(now, ended)

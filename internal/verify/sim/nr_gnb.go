@@ -20,6 +20,7 @@ type tower struct {
 	gnb         *nr.GNB // of its latest life
 	off         bool
 	association edge.Association // the one that the gNB has, or zero. It ends with the edge's machine.
+	endedUnseen bool             // its edge will learn of the last one's end only from the next
 	dials       int
 	gnbDead     bool // it takes nothing on N3, and nothing that it is sent may be billed
 
@@ -120,6 +121,9 @@ func (t *tower) redial() {
 			case t.n2Up.cuts+t.n2Down.cuts > 0:
 				t.redial()
 			default:
+				if t.endedUnseen { // the edge now takes the gNB for one that has died
+					t.endedUnseen, t.rounds = false, append(t.rounds, round{endedAt: w.now})
+				}
 				w.radios.associations++
 				t.association = w.radios.associations
 				s.whole.AssociationUp(now, t.association, t.listed.Address, 2)
