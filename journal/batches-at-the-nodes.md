@@ -40,3 +40,5 @@ One run of each side dropped calls as they were dialled, before any move. The 18
 By calculation a move is 12 commands and stream entries at three replicas each, and 40 hashes: about 6 µs, or 0.3 s for the storm's 50,000. Usage adds 0.1 s, and 3,000 entries with one sync at each replica about 1.3 s. The control plane now takes 23 s, where it took 48, so it is still over ten times that floor.
 
 No function has more than 2 s of it. Counts and receipts take 2.6 s, reports 1.1, and readings and drafts 1.3, mostly in cache misses on state that is visited once a second. Histories take 0.3 s.
+
+A later profile, of 8,000 UEs on four processors, had 32 s. Sending datagrams took 17% of that, waiting for and reading them 7%, the control loops 20%, and Go's scheduler 6%. No function outside the kernel had over 3%. The likely way to less is fewer turns, which would add to the voice gap, so nothing was changed.

@@ -114,3 +114,14 @@ A replica now [fetches its profiles](bug-192-pledge-holds-the-third-out.md#the-b
 
 Those handovers waited for over 5 s, and lost nothing. 0.7.0's waited longer, and stranded twice as many phones, but the checker excuses a shard that has no leader.
 **Not built:** priority for a ticket that has gone unanswered. Thousands of phones would all have it, and votes would wait behind them again.
+
+## With the edges' short turns
+
+Fourteen rivals, on four processors of a busy machine:
+
+| | slowest bar, s | handovers that broke `atomic_handover` |
+|---|---|---|
+| `starved-shard.yaml` | 1.4, 1.6 | 0, 1 |
+| `starved-edge.yaml` | 1.6, 2.3, 2.3, 1.8, 1.5 | 0, 352, 48, 73, 0 |
+
+Two of the edge's first three runs also left downlink unbilled, for 13 and 8 UEs. The last two had the fix of 2650, and left none. Nothing was changed for the handovers: over 2,800 of 4,000 were stranded in each run of the edge.

@@ -148,3 +148,7 @@ Row 4 has no test. The second test plays row 7, but was not run without that row
 A replica's report now has its proof, from level 6, and a sibling that has none takes it. A call that changes replicas in a shortage takes its age along, so it is not ended as the newest. In four runs with that, the restarted replica had the budget within a second.
 
 **Other drops** came as the leader died, with silences just over 300 ms, or in runs whose phones were themselves over 100 ms late.
+
+**The fix's gain is not shown.** With it, four runs dropped 241, 28, 0 and 400, none as the replica came back. But in three of them the lab was over 130 ms late, and the machine had grown busier. Six labs at once on 32 processors of a noisy host ran 480 ms late or more, and every build dropped all 400.
+
+**Seen, and left:** in both releases a replica ends hundreds of calls, waits 1.6 s, and is filled again at once by those that it has refused. Each such round is a risk to the settled calls. To lower the proved budget itself ended too many, and failed `TestTheWholeOfALongSurgeGivesWayToTheSettledCalls`. [A patch](paths/refill-slowly-after-ending-calls.patch) refills by 15% a second instead. It passes the book's tests, but had only those useless runs, so it is not in.
