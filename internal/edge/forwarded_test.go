@@ -202,3 +202,18 @@ func TestForwardedPacketsThatATargetGNBRefusesGoOnItsOrdinaryTunnel(t *testing.T
 		})
 	}
 }
+
+// Bug 2915. The source has passed the packet on, and thaws with its own copy. The target has the UE before it reads of the cancel.
+func TestAPacketIsBilledOnceThoughACancelFollowsTheLastState(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.commandEarly(p, r.b1, 20*ms)
+	r.sendDown(p, p.Address, false)
+	feed := r.starve(r.b)
+	r.wait(22 * ms)
+	r.a1.Cancel(p.UE)
+	r.wait(100 * ms)
+	feed()
+	r.requireBilledAsHeard(p)
+	r.require(len(p.down.heard) == 1 && r.a.count(edge.HandoversCancelled) == 1, "it has heard %d packets", len(p.down.heard))
+}

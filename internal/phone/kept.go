@@ -197,7 +197,8 @@ func (p *phone) takeKept() {
 // holdsPacket keeps a packet if the downlink is held, and reports whether it is. A copy of one that has been taken pages nobody.
 func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []byte) bool {
 	r := p.relayed
-	contested := (p.wallet.profile.Prepaid || origin.Phone()) && p.mayHaveLeft() // two edges could spend its credit, or bill its sender
+	// Two edges could spend its credit, or bill its sender. One that has a last state could take the same packet.
+	contested := p.mayHaveLeft() && (p.wallet.profile.Prepaid || origin.Phone() || r.lead.counts)
 	n, allowed := p.networkOf(packet.Tagged(), packet.Source)
 	if r == nil || !r.holding.Has(n) && !contested && (packet.Exempt() || p.wallet.fitsSlice(p, packet.Size)) {
 		return false
