@@ -57,6 +57,14 @@ Side by side, on two processors each and with 160 pauses, the third rule took `s
 | A target that has gone on drops the strays, and the source takes them off its count | Exact where the gNBs forward through the edges. But a stray can come back before the source has frozen, and its bytes may be reported by then. Freezing at a stray would drop the calls of gNBs that forward early. |
 | The target counts strays, and not the source | It cures that, but the same bytes can then be spent twice. It needs a model. |
 
+## `standard-staging` since
+
+Five new seeds, 9751 to 9755, ran at full size on five processors of a crowded machine. All kept every promise, with exact bills. Three passed. Two dropped 2 and 4 calls of the first group just after the cut, where the lab itself was 16 and 18 ms late. A sixth, before the last fix, ran 1.3 s late and collapsed, also with exact bills.
+
+## Outboxes that do not drain
+
+The third peak ended with 4,300 records in outboxes, and bills that were 2.3 MB short and had long stood still. A run with pauses ends likewise, for 40 s after its bills are exact. There 98% of the records are phones' reports of silences, for their histories, which share the counts' stream. So that figure is no sign of lost usage. The peak's own records were not kept. It had at least 18 takeovers and lacked the fix of 2650, which may explain its 2.3 MB. That is not shown.
+
 ## `atomic_handover`
 
 The lab fails it if a UE is unserved for 5 s. The peak's five examples begin as their window closes, as do the starved run's 17. Those 17 had lost their cover before a slow edge had moved them, and were served 6 to 8 s later. That is lost time: no handover was half committed.
