@@ -59,7 +59,7 @@ Side by side, on two processors each and with 160 pauses, the third rule took `s
 
 ## `standard-staging` since
 
-Five new seeds, 9751 to 9755, ran at full size on five processors of a crowded machine. All kept every promise, with exact bills. Three passed. Two dropped 2 and 4 calls of the first group just after the cut, where the lab itself was 16 and 18 ms late. A sixth, before the last fix, ran 1.3 s late and collapsed, also with exact bills.
+Five new seeds, 9751 to 9755, ran at full size on five processors of a crowded machine. All kept every promise, with exact bills. Three passed. Two dropped 2 and 4 calls of the first group just after the cut, where the lab itself was 16 and 18 ms late. A sixth, before the last fix, ran 1.3 s late and collapsed. Its bills were exact, and it broke `revocation` 7 times and `stale_rejected` twice.
 
 ## Outboxes that do not drain
 
