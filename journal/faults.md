@@ -1048,6 +1048,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2682 | A successor forgot the tunnels of a gNB whose association had ended before it had restored their UEs, so it billed the packets that this gNB then refused | Fixed: it keeps their owners for one round | `TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLastProcess` |
 | 2650 | [A member that was paused in a turn sent all its pieces after a takeover, unbilled](a-slow-edge-and-the-last-packets.md#bills) | Fixed: it asks before each piece | `TestACourierStopsBetweenPiecesUntilItMayGoOn` |
 | 2915 | A cancel followed the last state, and the UE reached the target all the same. Both edges delivered and billed the packets that the source had passed on | Fixed: the source holds all downlink until it knows | `TestAPacketIsBilledOnceThoughACancelFollowsTheLastState` |
+| 2733 | An Echo Request that went with a packet had that one's label, so a successor took an unsent packet off the bill twice | Fixed | `TestAnUnsentPacketComesOffTheBillOnceThoughARequestWentWithIt` |
 | 2730 | [A source closed its forwarding tunnels while their packets waited in its socket](a-slow-edge-and-the-last-packets.md#bills) | Fixed | `TestAForwardedPacketOutlastsABacklogOnItsSourcesN3` |
 | 2731 | [A target gNB refused late forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: they go on the ordinary tunnel | `TestForwardedPacketsThatATargetGNBRefusesGoOnItsOrdinaryTunnel` |
 | 2732 | [The lab took a frame that a target gNB had taken for undelivered](a-slow-edge-and-the-last-packets.md#bills) | Fixed | `TestAStrayIsDeliveredOnceItsTargetOrItsUEHasIt` |

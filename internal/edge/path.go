@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -209,14 +210,22 @@ func (e *Edge) echo(g *gnb) {
 	}
 }
 
+// sendRequest may be called within a delivery. With that packet's label, a successor would take the packet off the bill twice.
+func (e *Edge) sendRequest(g *gnb, datagram []byte) {
+	label := e.proxy.Delivery()
+	e.proxy.DeliverAs(udp.Label{})
+	e.sendN3(g.tunnel, datagram)
+	e.proxy.DeliverAs(label)
+}
+
 func (e *Edge) sendEcho(g *gnb, sequence uint16) {
-	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], sequence))
+	e.sendRequest(g, gtpu.AppendEchoRequest(e.datagram[:0], sequence))
 }
 
 func (e *Edge) sendStray(g *gnb, sequence uint16) {
 	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(sequence)}
 	if !e.hasDownlink(stray) {
-		e.sendN3(g.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
+		e.sendRequest(g, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
 	}
 }
 

@@ -306,3 +306,22 @@ func TestAGNBIsAskedOnlyAsOftenAsItsBillsNeed(t *testing.T) {
 	mute := asked(func() { r.download(p, 13*second) })
 	r.require(mute <= 8, "a gNB that never answers is asked %d times in 13 s", mute)
 }
+
+// Bug 2733. The gNB has yet to answer the last request, so the packet brings another, and that had the packet's label.
+func TestAnUnsentPacketComesOffTheBillOnceThoughARequestWentWithIt(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.ping(p)
+	r.wait(second)
+	r.a1.filter = func() (time.Duration, bool) { return 120 * ms, true } // so it is asked again before its answer comes
+	r.sendDown(p, p.Address, false)
+	r.wait(160 * ms)
+	r.a.dying, r.a1.filter = true, nil
+	r.sendDown(p, p.Address, false)
+	r.wait(12 * ms)
+	r.require(len(r.a.outbox) >= 2, "no request is queued with the packet")
+	r.a.takeOver(ms)
+	r.wait(second)
+	r.ping(p)
+	r.requireExactBills()
+}
