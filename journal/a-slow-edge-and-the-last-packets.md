@@ -27,6 +27,8 @@ A stray is billed at the source, and two edges must bring it to the target gNB. 
 
 **Unbilled downlink (2650, 2524, 792).** In the starved run 45,922 bytes were unbilled. That is to the byte what one successor had taken back, at a takeover that no fault had caused. Twelve UEs lacked 1 to 11 packets. Three lacked 52 to 170, and 170 frames are the 15 kB of 2650. A member asked whether it might send once for each turn, and a turn with a backlog has many pieces. One that was paused in the first sent all the others after its mirror had taken them off the bills. It now asks before each piece. That cause is from the code, and the run has no record of the pause itself.
 
+A seed of the pairs' faults showed one more cause (2733). A packet for a gNB that is slow to answer brings an Echo Request, and that had the packet's label. If the turn never left, the packet came off the bill twice.
+
 A takeover that starvation causes still leaves its one piece. That is a stated limit, but the lab allows it only for takeovers that a scenario orders. The peak had twelve others. With the fixes, a run with pauses of single members had nine, and exact bills. The starved run broke no promise. A starved audit, seed 151, lacked 1.3 kB for one UE, where it had lacked 2 to 18 kB for three.
 
 | pauses of up to 350 ms | bills wrong | `single_owner` | `stale_rejected` |
