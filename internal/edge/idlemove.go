@@ -78,6 +78,7 @@ func (e *Edge) arrivedIdle(u *ue) {
 	if !e.commit(u) {
 		return
 	}
+	e.proxy.ArrivedIdle(e.now, u.phone)
 	e.counters[IdleMovesIn]++
 	e.plan.cameAt[u.cameFrom] = e.now
 	e.finish(u)

@@ -359,6 +359,13 @@ func (b *Beam) NoteStop(now mono.Time, i Index, since mono.Time) {
 	p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomEdgeRestarted, Length: now.Sub(since), Core: p.node.Core(), Cell: p.cell}, since})
 }
 
+// NoteIdleArrival follows the commit of a UE that has come with no handover. Any call of its has paused since its last edge heard it.
+func (b *Beam) NoteIdleArrival(i Index) {
+	if f := b.phone(i).flows; f != nil && f.talk.madeAt == 0 {
+		f.talk.offeredAt = f.voiceAt
+	}
+}
+
 // NoteRefusal has a phone report a refusal that its edge has made.
 func (b *Beam) NoteRefusal(now mono.Time, i Index, cause session.Cause) {
 	b.at(now, i).noteRefusal(cause)

@@ -273,3 +273,10 @@ func (p *Proxy) tendArrival(u *ue) {
 		u.arrival = nil
 	}
 }
+
+// ArrivedIdle follows the Commit of a UE that no gNB has handed over.
+func (p *Proxy) ArrivedIdle(now mono.Time, id UE) {
+	if p.at(now, id) != nil {
+		p.beam.NoteIdleArrival(id.index())
+	}
+}

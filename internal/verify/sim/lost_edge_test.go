@@ -111,3 +111,23 @@ func TestAQuickRestartOfAnEdgeWhoseCallsHaveJustChangedGatewayNodeIsNoDrop(t *te
 		}
 	})
 }
+
+// Bug 2872.
+func TestAUEThatLosesItsRadioInACallHasTheDropThoughAnotherEdgeFetchesIt(t *testing.T) {
+	t.Parallel()
+	l := withWholeEdges()
+	l.edges, l.history = l.edges[:3], &chronicle{}
+	playSeed(t, 1, l, func(s scene) {
+		a, b := s.registered(planeA), s.registered(planeA)
+		ue, talk := a.handset.radio.(*nrUE), s.converse(a, b, voiceFlow)
+		s.run(2 * second)
+		s.setCover(a)
+		s.run(600 * ms)
+		s.setCover(a, cover{planeB, never})
+		s.run(4 * second)
+		s.hush(talk)
+		s.run(2 * second)
+		drops := s.dropsOf(a)
+s.require(ue.site() == s.edges[2].site && len(drops) == 1 && drops[0].Cause == timeline.Access, "it has %+v", drops)
+	})
+}
