@@ -1061,6 +1061,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2761 | In the simulation, a takeover while a replica was out of reach put a drop of 340 ms in the history of a call whose far end sent nothing. The successor had searched for so long, but its uplink was silent for 76 ms. | **Open**, not traced further | None |
 | 2870 | A takeover just as the core's leader was paused put a drop in the history of every call. That leader dated the successor's first beat by its own waking. | Fixed: it first waits 300 ms for fresh beats. To wait always was tried, and blamed calls that had come meanwhile. | `TestAnEdgesStopIsNotMadeLongerByItsLeadersPause` |
 | 2871 | A successor sent calls to a gateway node that they had left, which took their absence for a drop | Fixed: a change of receiver is checkpointed | `TestAQuickRestartOfAnEdgeWhoseCallsHaveJustChangedGatewayNodeIsNoDrop` |
+| 2872 | A call between two UEs had no drop in either history, if one lost its radio and another edge fetched it. Its phone did not know there when it had last been given voice. | Fixed for that UE. **Open** for the other end, whose edge cannot tell that from a pause. | `TestAUEThatLosesItsRadioInACallHasTheDropThoughAnotherEdgeFetchesIt` |
 | 2701 | One dead node made a third of a plane's silent UEs deaf to its other UEs. A callee answered the caller's Ask by its leg 0, which it did not know to be dead. For other callers the anchor answers. | Fixed: a note is answered by the replica that brought it | `TestASilentPhoneOfADeadReplicaHearsACallFromItsOwnPlane` |
 | 2702 | [Calls that began together passed a budget of transit calls](bug-2702-calls-that-begin-together.md) | Fixed | `TestCallsThatBeginTogetherKeepToABudgetOfTransit` |
 | 2700 | [While a serving shard's log stood still](bug-192-pledge-holds-the-third-out.md#the-bar-no-longer-waits), an old SIM sent to other UEs for 19 s after new keys. Those end a session by a recall, and only profiles passed the log. | Fixed: a replica withholds a session whose recall has come early | `TestNewKeysDoNotWaitForALogThatStandsStill` |
