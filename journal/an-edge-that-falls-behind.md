@@ -2,9 +2,9 @@
 
 **Problem.** At the peak, machines lost 10 to 46% of their time. Their edges fell seconds behind, a third of all moves were still due when the window closed, and a third of the calls dropped (204).
 
-**How it was reproduced.** `bench/thief.py` stops each edge process again and again. `standard-storm` with 14,000 UEs on seven processors collapsed in the same way. Each loop printed its time, its queues and its links' windows once a second.
+**How it was reproduced.** `bench/thief.py` stops each edge process again and again. `standard-storm` with 14,000 UEs on seven processors collapsed in the same way. With [a patch](paths/trace-of-an-edge.patch), each loop printed its time, its queues and its links' windows once a second.
 
-**Wrong guess.** We expected a full loop, and work to reorder. The loop was idle for 60% of the time, with 13,000 messages unsent. Each of the three causes was the edge taking its own lateness for another's fault.
+**Wrong guess.** We expected a full loop, and work to reorder. The loop was idle for 60% of the time, with 13,000 messages unsent. Each cause was the edge taking its own lateness for another's fault.
 
 ## The window between edges collapsed (2790)
 
@@ -24,6 +24,13 @@ The time is read before the system call. Read after it, a pause would make the l
 | Seal when the gate opens | The mesh would need two threads. |
 
 **Cost.** Behind a gate that opens every 20 ms, a full link of 20 Mbit/s has a queue of up to 75 ms, where it had 25 and was four fifths idle.
+
+## Late acks passed for loss (2794)
+
+In `quick-storm` at full size a target had 18,000 messages unsent, and a window of 256 bytes. Its link lost nothing. Segments timed out by the hundred behind late acks, or seemed overtaken after a change of route, and so much loss with no queue looks like a policer.
+
+A route's reports count every datagram. So a segment now counts as lost only if they have shown some loss in the last second, and otherwise its timeout grows by the peer's lateness. This holds between nodes too. In one run each, a source resent about 7,000 segments before, and under 100 after.
+A route that was left for a stall also gets its window back, where it had begun again from 96 kB.
 
 ## Calls fled from a sound core (2791)
 

@@ -1085,3 +1085,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2981 | On two processors the demo called the machine too small, and advised flags that it lacks | Fixed: the estimate counts a pair once | `baton demo` on two processors |
 | 2954 | [An idle UE that had not moved 15 s after its window was never moved](what-the-gap-waits-for.md#idle-moves) | Fixed: its edge keeps the window for 5 minutes | `TestIdleMoves` |
 | 2955 | [The last idle moves were due with only 15% of the window left](what-the-gap-waits-for.md#idle-moves) | Fixed: 30% | `TestIdleMoves` |
+| 2794 | [Late acks passed for a policer, and cut a window to 256 bytes](an-edge-that-falls-behind.md#late-acks-passed-for-loss-2794) | Fixed | `TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer` |
