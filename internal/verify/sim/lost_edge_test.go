@@ -128,6 +128,6 @@ func TestAUEThatLosesItsRadioInACallHasTheDropThoughAnotherEdgeFetchesIt(t *test
 		s.hush(talk)
 		s.run(2 * second)
 		drops := s.dropsOf(a)
-s.require(ue.site() == s.edges[2].site && len(drops) == 1 && drops[0].Cause == timeline.Access, "it has %+v", drops)
+		s.require(ue.site() == s.edges[2].site && len(drops) == 1 && drops[0].Cause == timeline.Access, "it has %+v", drops)
 	})
 }
