@@ -29,7 +29,7 @@ The time is read before the system call. Read after it, a pause would make the l
 
 In `quick-storm` at full size a target had 18,000 messages unsent, and a window of 256 bytes. Its link lost nothing. Segments timed out by the hundred behind late acks, or seemed overtaken after a change of route, and so much loss with no queue looks like a policer.
 
-A route's reports count every datagram. So a segment now counts as lost only if they have shown some loss in the last second, and otherwise its timeout grows by the peer's lateness. This holds between nodes too. In one run each, a source resent about 7,000 segments before, and under 100 after.
+A route's reports count every datagram. So a segment now counts as lost only if they have shown some loss in the last second, and otherwise its timeout grows by the peer's lateness. This holds between nodes too. In one run each, a source had taken 3,500 segments for lost and its target 5,000. They then resent 100 and 2,200.
 A route that was left for a stall also gets its window back, where it had begun again from 96 kB.
 
 ## Calls fled from a sound core (2791)
