@@ -65,3 +65,26 @@ One run each, seed 1, on seven processors of a busy machine.
 | And 2792 and 2793 | 0 | 3 | 27 |
 
 An edge of the peak has 8,333 UEs. With 9,000, and 40% taken from the edges and from every node, no call dropped.
+
+Then the builds from before and after all of these ran side by side, on 16 processors each. Their host withheld 37 to 102 s besides.
+
+| 16,000 UEs, 45% taken; seeds 7401 to 7403 | calls dropped, of 1,680 | stranded | longest storm, s | runs that broke a promise |
+|---|---|---|---|---|
+| 0db2a7e5 | 1,516; 1,126; 1,469 | 9,028; 9,054; 9,850 | 25; 36; 36 | Three |
+| f6874468 | 5; 0; 968 | 1,655; 0; 1,732 | 7.5; 7.5; 8.7 | None |
+
+## The barrier was not the cause
+
+At the third peak, edges on machines with little theft stalled in mid-turn, while their threads waited for a processor. We suspected that a turn waits for a helper which has lost its own. So [a loop that works alone](paths/a-loop-that-works-alone.patch) once sharing has cost it time was tried, side by side on eight processors each.
+
+| packets shed, in thousands | beside real-time spinners | beside six busy loops |
+|---|---|---|
+| Always shares | 630; 187; 121 | 905; 719; 427 |
+| Backs off | 578; 241; 184 | 1,252; 782; 629 |
+| Never shares | 609; 309; 177 | 1,452; 1,164; 893 |
+
+Helpers pay even on a crowded machine, so the patch was left out. All these runs dropped calls, and most broke some bills, with the lab itself 34 to 227 ms late. Spinners are not a hypervisor's theft, since Linux can move a thread away from them.
+
+## What stands in the way
+
+An edge that is really out of processor time still drops calls. 2,750 calls take about two thirds of one loop. With 30 to 35% taken from a whole footprint's edges, six runs dropped 67 to 2,486 calls, most of them as the calls began. The loops were full for up to 17 s, and packets waited up to 560 ms. No promise broke, and no storm took over 10.4 s. [Its cost](an-edges-turns.md) has to fall.
