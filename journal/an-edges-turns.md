@@ -36,4 +36,7 @@ Only the third pair had a quiet host. Four lanes save 4% in an ordinary storm, a
 
 **`quick-storm` waits for the loop's own thread.** The target's loop is full, with 23 to 37% in the step that reads N3, and 10 to 14% in the commit. A second thread could read, as a node's [pump](pumping-the-socket.md) does. That was not built.
 
+Eight later runs, two at a time, took 4.0 to 8.3 s. Five dropped 8 to 487 calls, and two broke 5 and 31 bills. Four more, on a host that withheld most of its time, gave no report.
+Two of the twelve runs before those had dropped every call, and each stranded exactly 6,234 UEs, which is about one of the lab's four crowds. Both had the new helpers. Their records were not kept, and **the cause is not known.**
+
 **`standard-disaster` was not run again.** It has nine times the calls, and nothing here gains that much.
