@@ -88,3 +88,5 @@ Helpers pay even on a crowded machine, so the patch was left out. All these runs
 ## What stands in the way
 
 An edge that is really out of processor time still drops calls. 2,750 calls take about two thirds of one loop. With 30 to 35% taken from a whole footprint's edges, six runs dropped 67 to 2,486 calls, most of them as the calls began. The loops were full for up to 17 s, and packets waited up to 560 ms. No promise broke, and no storm took over 10.4 s. [Its cost](an-edges-turns.md) has to fall.
+
+The case of row 792, an edge with a quarter of a processor and ten times its calls, was not run again.
