@@ -57,6 +57,8 @@ So a longer lead is no cure, and was not kept. During seed 8101 the host withhel
 | An edge's collections | Up to 30 | A target collects every 0.8 s in a storm, and marks for 8 to 32 ms. In three of four quiet runs, several of the worst nine gaps fell within 0.1 s of one. To put them off for the calls' 3 s would take hundreds of MB more. |
 | The cut itself | 15, and jitter | Every call at that plane falls back on its second leg, and that counts for each that moves within a second. It is the commonest silence at another time. |
 
+**Conditional handovers (2548) cannot use this timing,** since each UE picks its own moment to leave. In one storm of 300 UEs in the rig, a call to the data network had up to 36 ms. Calls between two UEs had up to 70, when one end left within about 50 ms of the other. In the worst, two frames came late or never, which was not traced.
+
 **Not built: the target core sends voice to its edge before the commit.** That would lower the downlink's floor from 16 ms, which forwarding over the crosslink sets, to 11. But the median call waits 5 ms for its phase anyway, so by calculation the median stays at 16. A core would also send before it owned the session.
 
 **Wrong guesses.** The 5.5 to 7 ms from the commit to the first frame looked like a wait, but 4.5 of it is air. And telling a target of the partner's place eight times as often helped only a move that was announced a second ahead.
