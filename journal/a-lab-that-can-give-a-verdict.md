@@ -154,7 +154,7 @@ The quiet pods' troubles are of four kinds. Each was found by what coincides in 
 | Every pod had 1,340 or more of its 12,500 idle moves late | All 3,600 unmoved UEs that were examined, from nine quiet pods, are of two home shards. Their leaders' hosts lost 52 and 17%. Both stayed busy for 36 s after the window. | Each move needs a secret that its home's leader logs within the window, and a slow leader does not hand over. |
 | 92,722 of those never moved | The homes were idle again after about a minute. | An edge forgets a window 15 s after it has closed, and the lab stops probing at 38 s. On one machine, with a home paused for 35 s and probes that went on, all 300 UEs moved. |
 | 4,151 silences in three pods that lost only 6 to 8% | Their edges were in overlong turns for half of the storm. Each ran on one processor and was queued for 1.5, though the host was a quarter idle. | Not found. |
-| 170 to 310 silences in each of eight pods, of up to 13 s | A shard that anchors their calls had one replica that lost about half its time. Its sound replicas then dropped 3,000 to 219,000 packets for want of a place. | Admission at the anchor refuses calls that are already under way. |
+| 170 to 310 silences in each of eight pods, of up to 13 s | A shard that anchors their calls had one replica that lost about half its time. Its sound replicas then dropped 3,000 to 219,000 packets for want of a place. | The first guess, that the anchor refused them, was wrong: it only obeys the planes. They took the slow way for a thin link, ended 124 to 917 calls at a replica, and refused arrivals for 16 s or more. |
 
 **The script had put the sick machines evenly among all nodes,** and so one that had lost 33% in its trial led the largest home's first shard. Every pod needs every home, so they now go to the planes.
 The ground's machines of 3 processors were up to 94% used, of which the network's tunnel took about 1.3 processors.

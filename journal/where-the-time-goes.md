@@ -9,55 +9,68 @@ On many machines `bench/host.py` does both, and puts the table in the first host
 
 ## One machine
 
-`standard-storm`, seed 6902, on 32 AMD EPYC processors, with the product as of 0db2a7e5. It dropped no call of 2,625. The gap was 28.0 ms, and 64.1 at its p99.9, and the longest storm took 8.7 s.
-In 34 s the edges took 106 processor-seconds, for a floor of 10.8; the nodes 102, for a floor of 18.9; and the lab 65. Of three runs this had the longest gaps. It was made before the two corrections under "Wrong guesses".
+`standard-storm`, seed 6912, at f6874468, on 32 AMD EPYC processors. It dropped no call of 2,625. The gap was 23.4 ms, and 56.1 at its p99.9, and the longest storm took 7.3 s.
+In 34 s the edges took 99 processor-seconds, for a floor of 11.9; the nodes 103, for a floor of 22.0; and the lab 67. Of three runs this had the longest gaps, and took the most time.
 
 |  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | staging 2 | N2 handovers 2 | idle moves 2 | paging 2 | bills |
 |---|---|---|---|---|---|---|---|---|---|---|
-| Units | 24747 | 75012 | 6428 | 18319 | 19608 | 75000 | 8150 | 16597 | 19614 |  |
-| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
-| Units done: half/90%/all, s | 2.3/4.5/6.0 | 1.3/1.9/11.9 | 2.0/3.3/7.7 | 6.2/8.2/8.7 | 2.2/4.1/4.6 | 6.1/8.6/10.1 | 2.2/3.1/8.4 | 6.2/8.2/8.7 | 2.1/3.7/4.1 |  |
-| **Machines done:** half/90%/last, s | 6.0/6.0/6.0 of 7 | 11.9/11.9/11.9 of 3 | 7.7/7.7/7.7 of 9 | 8.7/8.7/8.7 of 9 | 4.6/4.6/4.6 of 4 | 9.9/10.1/10.1 of 6 | 7.7/8.4/8.4 of 14 | 8.7/8.7/8.7 of 14 | 4.1/4.1/4.1 of 6 | 5.6/12.8/12.8 of 12 |
-| One request: typical/slowest 1%, ms | 649/1987 |  | 52/124 | 16/30 | 141/865 |  | 43/852 | 14/26 | 84/132 |  |
-| Hosts of phones, %: computing/kernel/disk/stolen/idle | 13/8/0/0/78 | 16/7/0/0/77 | 19/8/0/0/73 | 19/8/0/0/73 | 16/6/0/0/78 | 18/8/0/0/74 | 20/9/0/0/71 | 20/9/0/0/71 | 16/7/0/0/77 | 2/2/0/0/96 |
-| Edges, processors: computing/kernel/disk/queued | 1.2/0.6/0.0/0.6 | 2.2/0.7/0.0/1.2 | 2.6/0.9/0.0/1.4 | 2.6/0.9/0.0/1.3 | 2.3/0.7/0.0/1.1 | 2.5/0.8/0.0/1.3 | 2.8/1.0/0.0/1.5 | 2.7/1.0/0.0/1.5 | 2.1/0.8/0.0/1.1 | 0.2/0.2/0.0/0.1 |
-| Nodes, likewise | 1.9/1.5/0.3/2.5 | 1.9/1.0/0.2/1.7 | 2.2/1.2/0.3/2.1 | 2.2/1.2/0.2/2.1 | 1.5/0.7/0.1/1.4 | 2.1/1.1/0.2/2.0 | 2.5/1.4/0.2/2.2 | 2.5/1.3/0.2/2.2 | 1.6/0.9/0.1/1.4 | 0.6/0.3/0.0/0.4 |
-| The lab and its gateways, likewise | 1.5/0.6/0.0/0.7 | 1.4/0.6/0.0/0.8 | 1.5/0.7/0.0/0.9 | 1.5/0.7/0.0/0.9 | 1.8/0.6/0.0/0.8 | 1.4/0.7/0.0/0.8 | 1.5/0.8/0.0/0.9 | 1.5/0.7/0.0/0.9 | 1.8/0.6/0.0/0.8 | 0.2/0.1/0.0/0.1 |
-| Busiest edge, %: processor/its top thread/asleep | 109/36/32 | 119/27/16 | 187/30/9 | 187/30/8 | 202/32/0 | 183/30/7 | 151/31/2 | 151/31/2 | 156/31/0 | 9/5/92 |
-| Busiest node, likewise | 39/14/39 | 28/17/68 | 44/27/52 | 44/27/58 | 34/22/67 | 43/27/61 | 35/16/68 | 35/16/69 | 29/20/47 | 12/4/87 |
-| **The last,** and why | no tail: 19% queued | no tail: kill, 32% queued | no tail: 27% queued | no tail: 28% queued | no tail: 20% queued | no tail: 47% queued | no tail: cut, 26% queued | no tail: cut, 26% queued | no tail: 23% queued | plane-3.0.1: 30% queued |
+| Begins at, s | -7.9 | -1.0 | 4.0 | 4.0 | 14.0 | 4.0 | 19.0 | 19.0 | 29.0 | 34.0 |
+| Units | 24747 | 75000 | 6447 | 18300 | 19608 | 74976 | 7883 | 16864 | 19672 |  |
+| **Limit,** s | 0.07 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 2.1/4.3/5.8 | 1.4/1.8/2.0 | 2.0/3.2/7.0 | 5.5/6.9/7.2 | 2.1/3.9/4.3 | 6.0/8.3/8.7 | 1.6/3.1/7.1 | 5.5/6.9/7.3 | 2.2/3.7/4.1 |  |
+| **Machines done:** half/90%/last, s | 5.8/5.8/5.8 of 7 | 2.0/2.0/2.0 of 3 | 7.0/7.0/7.0 of 9 | 7.2/7.2/7.2 of 9 | 4.3/4.3/4.3 of 4 | 8.5/8.7/8.7 of 6 | 6.8/7.1/7.1 of 14 | 7.3/7.3/7.3 of 14 | 4.1/4.1/4.1 of 6 | 5.8/12.5/12.6 of 12 |
+| One request: typical/slowest 1%, ms | 593/1972 |  | 42/97 | 19/38 | 114/503 |  | 45/276 | 17/35 | 102/458 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 12/7/0/0/81 | 11/5/0/0/84 | 19/7/0/0/73 | 19/7/0/0/74 | 15/6/0/0/79 | 18/7/0/0/75 | 21/9/0/1/70 | 21/9/0/1/70 | 17/6/0/0/76 | 3/2/0/0/95 |
+| Edges, processors: computing/kernel/disk/queued | 1.1/0.4/0.0/0.6 | 1.5/0.5/0.0/0.7 | 2.7/0.8/0.0/1.2 | 2.7/0.8/0.0/1.2 | 2.3/0.7/0.0/1.0 | 2.5/0.7/0.0/1.1 | 3.0/0.8/0.0/1.4 | 3.0/0.8/0.0/1.4 | 2.4/0.6/0.0/1.0 | 0.2/0.1/0.0/0.1 |
+| Nodes, likewise | 1.8/1.4/0.7/2.7 | 1.6/0.8/0.0/1.4 | 2.4/1.1/0.2/2.4 | 2.4/1.1/0.2/2.4 | 1.5/0.8/0.1/1.5 | 2.3/1.1/0.1/2.2 | 2.7/1.4/0.2/2.6 | 2.6/1.4/0.2/2.5 | 1.8/1.0/0.1/1.6 | 0.7/0.4/0.0/0.5 |
+| The lab and its gateways, likewise | 1.4/0.5/0.0/0.6 | 1.1/0.5/0.0/0.6 | 1.5/0.7/0.0/0.9 | 1.5/0.7/0.0/0.9 | 1.9/0.6/0.0/0.8 | 1.5/0.7/0.0/0.8 | 1.7/0.7/0.0/0.9 | 1.6/0.7/0.0/0.9 | 2.0/0.6/0.0/0.8 | 0.2/0.2/0.0/0.2 |
+| Busiest edge, %: processor/its top thread/asleep | 103/41/35 | 140/39/24 | 194/60/6 | 194/60/6 | 206/60/0 | 183/57/5 | 158/59/3 | 158/58/5 | 186/52/6 | 9/5/95 |
+| Busiest node, likewise | 38/14/39 | 32/21/50 | 46/27/51 | 46/27/50 | 36/23/83 | 44/28/49 | 38/16/48 | 37/16/48 | 33/21/64 | 15/5/86 |
+| **The last,** and why | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: cut | no tail: cut | no tail: waiting | ground-1.0.1: waiting |
 
 | Handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
 |---|---|---|---|
-| **Gap:** these steps, less a frame's 20 | 28.0 | 56.2 | 64.6 |
-| Downlink: last frame until the UE leaves | 4.6 | 8.7 | 11.7 |
-| Retune | 16.3 | 19.7 | 16.7 |
-| Retuned until the target commits | 9.9 | 21.8 | 17.3 |
-| Downlink: commit until the first frame | 5.8 | 16.7 | 8.7 |
-| Uplink: the frames' phase, and a longer path | 2.5 | 7.7 | 16.1 |
-| A silence at another time, or an unfinished move | 8.9 | 1.5 | 14.1 |
+| **Gap:** these steps, less a frame's 20 | 23.2 | 51.9 | 60.2 |
+| Downlink: last frame until the UE leaves | 4.5 | 6.6 | 5.3 |
+| Retune | 17.7 | 19.7 | 16.8 |
+| Retuned until the target commits | 7.8 | 24.8 | 19.6 |
+| Downlink: commit until the first frame | 6.1 | 10.8 | 8.5 |
+| Uplink: the frames' phase, and a longer path | 2.0 | 8.7 | 16.8 |
+| A silence at another time, or an unfinished move | 5.2 | 1.4 | 13.2 |
 | Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
-| Of the uplink | 27% | 24% | 50% |
-| Between two UEs | 14% | 44% | 100% |
-| To a ground core | 13% | 18% | 17% |
-| As a fault struck | 24% | 0% | 0% |
+| Of the uplink | 23% | 35% | 67% |
+| Between two UEs | 3% | 20% | 67% |
+| To a ground core | 0% | 29% | 17% |
+| As a fault struck | 12% | 0% | 0% |
+| Stolen from its host just then | 2% | 2% | 2% |
+
+The first table was of 0db2a7e5, before the work that it guided. The seeds differ, and the two were not run in turn:
+
+| three runs | 0db2a7e5 | f6874468 |
+|---|---|---|
+| Longest storm, s | 8.7 | 7.3 |
+| Gap's median, ms | 23, 28, 21 | 22, 23, 22 |
+| Gap's p99.9, ms | 58, 64, 51 | 53, 56, 52 |
+| An N2 handover under the cut, slowest 1%, ms | 852, 852, 851 | 279, 276, 266 |
+| Edges' processor time, s | 103, 106, 96 | 95, 99, 90 |
+| Nodes' processor time, s | 99, 102, 93 | 101, 103, 96 |
 
 ### What it shows
 
-**Nobody is busy, and no machine is late. They wait for schedules.** The host is over 70% idle in every phase, no thread is busy for more than about a third of the time, and the last machine ends within a second of the median one.
+**Nobody is busy, and no machine is late. They wait for schedules.** The host is at least 70% idle in every phase, and no thread is busy for two thirds of the time. But for the bills, the last machine ends within half a second of the median one.
 
 | phase | what it waits for |
 |---|---|
-| Attach | The lab keeps up to 2,048 attaches outstanding in each crowd, so a request mostly waits behind others. What limits the rate of 4,200 a second is not traced. No thread is over 36% busy. |
+| Attach | The lab keeps up to 2,048 attaches outstanding in each crowd, so a request mostly waits behind others. What limits the rate of 4,200 a second is not traced. No thread is half busy. |
 | Staging | Storm 1's takes 2 s. Storm 2's follows storm 1, since a session is staged from the core that serves it. |
 | N2 handovers | The gNBs spread them over the window's first 30%. The later ones are UEs that data has woken. |
-| Idle moves | The edge spreads them from 35 to 85% of the window, to leave its start to calls. **That alone sets the storm's 8.7 s.** |
+| Idle moves | The edge spreads them from 35 to 70% of the window, to leave its start to calls. **That alone sets the storm's length.** |
 | Paging | The lab spreads its probes over 5 s. |
 | Bills | Edges, and then homes, pass usage on by timers. |
 
 So the storm's length is far from the hardware's limit by choice: its bound is the window. What counts is the processor time, and the gap.
 
-**Processor time** is 9 times its floor at edges, and 5 times at nodes. Three runs with `--profile` split it:
+**Processor time** is 8 to 9 times its floor at edges, and 5 times at nodes. Three runs of 0db2a7e5 with `--profile` split it:
 
 | seconds in the profile | all | sockets | files | scheduler | collector | the rest |
 |---|---|---|---|---|---|---|
@@ -66,8 +79,9 @@ So the storm's length is far from the hardware's limit by choice: its bound is t
 
 So nearly all of the kernel's time is sending and receiving. No function outside the kernel has over 4 s of the edges' time. A run with 2,000 UEs takes 22 s at edges and 26 at nodes, so about a fifth is the cost of turns that find little to do.
 
-**The gap** is the retune, the air, and the age of the last frame. Its slowest 1% are mostly not the faults': about half are calls between two UEs, which are 5% of all calls, and their commit takes twice as long.
-The median is 21 to 34 ms, by the run. In the slower runs a fifth of the typical gaps are no handover's at all, but another silence within a second of it, and a quarter begin as a fault strikes.
+**The gap** is the retune, the air, and the age of the last frame. Its slowest 1% are not the faults': 20 to 62% are calls between two UEs, which are 5% of all calls, and 29 to 45% go to the ground. Their commit takes two or three times as long.
+
+**What stands in the way** of twice the floor: the sockets alone take twice the edges' whole floor, and the rest is spread too thinly for any one change. On one machine none of that delays a call, since no processor is full.
 
 ## Many machines
 
@@ -116,7 +130,50 @@ Here too no machine is late, and the pods are 40% idle. But the idle moves fell 
 
 ### The peak
 
-`standard-peak`, seed 65, at f67fcc4f. A million UEs had 10 s to move. What is undone counts as finished when the record ended, 216 s after the storm began. So those columns' shares are mostly of an idle federation, and the N2 handovers' show the storm best.
+`standard-peak`, seed 65, at f6874468: a million UEs had 10 s to move. What is undone counts as finished when the record ended. The lab probes for only 14 s after the window, so a UE that moved later is undone in paging. A phase with a long tail has shares that are mostly of an idle federation; staging's show it under calls.
+
+Hosts: 252. Processors: 1135. The run has no report.
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | bills |
+|---|---|---|---|---|---|---|
+| Begins at, s | -88.0 | -1.1 | 14.0 | 14.0 | 24.0 | 30.0 |
+| Units | 998987 | 2999491 | 246518 | 752469, 7 undone | 803714, 162409 undone |  |
+| **Limit,** s | 0.07 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 12.5/22.0/56.4 | 5.6/8.2/15.7 | 3.1/6.1/103.3 | 8.1/97.9/151.2 | 4.3/141.3/141.3 |  |
+| **Machines done:** half/90%/last, s | 24.6/26.8/56.4 of 180 | 9.6/10.3/15.7 of 120 | 100.3/103.1/103.3 of 180 | 103.8/103.9/151.2 of 180 | 141.2/141.2/141.3 of 60 | 131.7/135.7/135.8 of 192 |
+| One request: typical/slowest 1%, ms | 362/774 |  | 121/1071 | 38/234 | 566/12091 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 10/14/0/15/61 | 27/23/0/19/31 | 11/14/0/12/63 | 11/14/0/12/63 | 7/11/0/10/71 | 6/11/0/10/73 |
+| Other hosts, likewise | 7/20/6/16/51 | 14/29/2/19/36 | 6/15/1/13/65 | 6/15/1/13/65 | 4/12/0/12/72 | 4/11/0/11/73 |
+| Edges, processors: computing/kernel/disk/queued | 25.9/17.1/0.7/15.5 | 72.3/25.6/0.9/124.3 | 34.2/15.4/0.3/39.9 | 34.1/15.4/0.3/39.6 | 21.6/11.8/0.1/16.5 | 18.5/11.1/0.1/8.9 |
+| Nodes, likewise | 34.4/27.5/91.0/39.0 | 68.6/35.9/38.2/94.4 | 30.9/17.8/15.8/32.1 | 30.8/17.8/15.8/32.0 | 21.8/13.6/9.5/17.5 | 19.5/12.6/8.4/14.1 |
+| The lab and its gateways, likewise | 24.8/20.0/0.1/22.1 | 58.8/24.9/0.0/108.2 | 20.7/12.1/0.0/36.2 | 20.6/12.1/0.0/36.0 | 13.5/9.3/0.0/17.5 | 11.2/8.5/0.0/11.8 |
+| Busiest edge, %: processor/its top thread/asleep | 47/25/27 | 98/37/20 | 55/24/40 | 55/24/40 | 39/19/53 | 36/18/56 |
+| Busiest node, likewise | 96/39/2 | 99/32/13 | 139/49/2 | 139/48/1 | 120/41/15 | 120/41/16 |
+| **The last,** and why | node162: 62% stolen, 53% queued | node206: waiting | no tail: waiting | node10: 44% stolen | no tail: waiting | no tail: 17% stolen |
+| The last tenth, and why | of 18: 2 busy, 8 queued, 17 stolen, 1 waiting | of 12: 1 busy, 1 queued, 9 stolen, 3 waiting | of 18: 2 kill, 4 queued, 14 stolen, 1 the work, 3 waiting | of 18: 4 kill, 1 queued, 12 stolen, 1 the work, 4 waiting | of 6: 1 queued, 4 stolen, 2 waiting | of 20: 6 queued, 14 stolen, 6 waiting |
+
+| 104878 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 182.8 | 37698.6 | 47422.8 |
+| Downlink: last frame until the UE leaves | 8.7 | 14362.3 | 19861.7 |
+| Retune | 6.1 | 24.4 | 19.9 |
+| Retuned until the target commits | 27.4 | 369.5 | 419.8 |
+| Downlink: commit until the first frame | 6.8 | 5259.8 | 6408.0 |
+| Uplink: the frames' phase, and a longer path | 9.5 | 12483.3 | 14592.3 |
+| A silence at another time, or an unfinished move | 144.3 | 5219.4 | 6141.1 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 40% | 38% | 36% |
+| Between two UEs | 8% | 12% | 8% |
+| To a ground core | 0% | 0% | 0% |
+| As a fault struck | 36% | 100% | 100% |
+| Stolen from its host just then | 18% | 60% | 55% |
+
+**Here it is the tail, and the tail is slower machines.** Half of the idle moves were done in 8.1 s, and the last tenth took over 97. Of the last tenth of the machines, two thirds or more were robbed of time, in every phase. Nothing moves work off such a machine: not a home's leader, and not an edge.
+Under calls alone the edges and the nodes are also queued for longer than they run. [The list of runs](a-lab-that-can-give-a-verdict.md#the-runs) traces the drops.
+
+#### The peak before
+
+At f67fcc4f, on other machines. Its record ended 216 s after the storm began.
 
 Hosts: 252. Processors: 1096. The run has no report.
 
@@ -154,9 +211,6 @@ Hosts: 252. Processors: 1096. The run has no report.
 | As a fault struck | 30% | 99% | 100% |
 | Stolen from its host just then | 14% | 64% | 69% |
 
-**Here it is the tail, and the tail is slower machines.** Half of the idle moves were done in 8.2 s, as on one machine. Of the last tenth of the machines, nearly all were robbed of time in every phase but staging. Nothing moves work off such a machine: not a home's leader, and not an edge.
-[The list of runs](a-lab-that-can-give-a-verdict.md#the-runs) traces the drops.
-
 ## How it is counted
 
 - **A machine** is a process in a run on one host, and otherwise a host. It has finished a phase with the last UE that it served, or whose answer it gave. Staging and bills are polled at the nodes, five times a second.
@@ -167,7 +221,7 @@ Hosts: 252. Processors: 1096. The run has no report.
 - **The gap's steps** are means over the middle tenth of the gaps, and over the slowest. The commit is timed when the edge's word of it reaches the lab.
 - **Why a machine was last:** a fault struck one of its cores; over 15% of the time for which its host had work was *stolen*; it was *queued* half as much again as its peers; a thread or its host was over 80% *busy*; or it had half as much work again as its peers. With none of those it was *waiting*.
 
-Sampling costs too little to see: edges took 96 to 106 s with it, and 102 to 107 with `--profile` in its place.
+Sampling costs too little to see: at 0db2a7e5 edges took 96 to 106 s with it, and 102 to 107 with `--profile` in its place.
 
 **Wrong guesses.** The first table called every process slow, since each was queued for a quarter of the time, on a host that was three quarters idle. A thread that wakes is queued until a halted processor has woken, so that now counts only beside its peers.
 And staging seemed to have a tail of 12 s, which was a few spare grants in 25,000.
