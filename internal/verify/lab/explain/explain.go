@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/base/mono"
@@ -112,9 +114,8 @@ func Explain(silences []Silence, count uint64, flights []history.Flight, cores [
 	}
 	open := map[[4]string]place{}
 	totals := map[Verdict]*uint64{Explained: &r.Explained, OwnHost: &r.OwnHost, Partly: &r.Partly, Unexplained: &r.Unexplained}
-	for i := range silences {
+	for i, one := range ev.explainAll(silences) {
 		s := &silences[i]
-		one := ev.explain(s)
 		*totals[one.Verdict]++
 		key := [4]string{one.Direction, string(one.Verdict), one.Where, one.Kind}
 		p, known := open[key]
@@ -126,6 +127,21 @@ func Explain(silences []Silence, count uint64, flights []history.Flight, cores [
 		open[key] = place{p.index, s.From}
 	}
 	return r
+}
+
+// explainAll uses every processor, since a silence of 10 s in a troubled peak takes 7 ms.
+func (ev *evidence) explainAll(silences []Silence) []Episode {
+	episodes, workers := make([]Episode, len(silences)), runtime.GOMAXPROCS(0)
+	var all sync.WaitGroup
+	for first := range workers {
+		all.Go(func() {
+			for i := first; i < len(silences); i += workers {
+				episodes[i] = ev.explain(&silences[i])
+			}
+		})
+	}
+	all.Wait()
+	return episodes
 }
 
 func (e *Episode) absorb(o *Episode) {
