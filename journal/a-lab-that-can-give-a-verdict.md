@@ -106,6 +106,7 @@ This was written before pilot 4. One machine now shows [nobody busy, and no tail
 | Peak 2 | 01a34b28, with `--keep-sick` | 65 | Fail | 32,500 of 100,000 | 66; 22,479 | 284,691 UEs were stranded. It broke `single_owner` for 22 UEs, `stale_rejected` in 191 cases, `atomic_handover` in 16, and 1,573 bills. No address was doubled, and every bar took under 2 s. |
 | Pilot 4 | f67fcc4f | 65 | Fail | 0 of 5,000 | 30; 126 | Every promise held, and no UE was stranded. Beside the gap's bound it missed the storm's, with 10.65 s. See [its table](where-the-time-goes.md#the-pilot). |
 | Peak 3 | f67fcc4f | 65 | Fail | About a third | 123; 58,000 for the slowest 0.1% | It has no report: the script's limit of 530 s ended it as it checked the history. So no promise was judged, and these figures are the timesheets'. 92,722 idle UEs never moved, and 2.3 MB of 53 GB were not billed when the lab gave up. |
+| Peak 4 | f6874468 | 65 | Fail | At least 41,000 | 180; 39,700 | It has no report either, so no promise was judged: the check was ended after 300 s. 724,000 of 999,000 UEs moved within the window, and all but 7 in the end. The bills' total was 39 kB short of 52.5 GB. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
@@ -158,3 +159,20 @@ The quiet pods' troubles are of four kinds. Each was found by what coincides in 
 
 **The script had put the sick machines evenly among all nodes,** and so one that had lost 33% in its trial led the largest home's first shard. Every pod needs every home, so they now go to the planes.
 The ground's machines of 3 processors were up to 94% used, of which the network's tunnel took about 1.3 processors.
+
+**Peak 4.** The ground's nodes had machines of 4 processors or more, and the sick ones went to planes. Hosts lost 19% of their time under calls, and the run was no better.
+Of 104,878 handovers of calls, 43,362 had a silence of over 300 ms. A call between two UEs counts twice in that, so about 41,000 calls dropped at their handovers. Drops at other times are not counted, since only the report has those.
+
+| stolen from the pod | pods | handovers | with such a silence |
+|---|---|---|---|
+| Under 5% | 9 | 15,736 | 1,358 |
+| 5 to 10% | 8 | 13,988 | 2,169 |
+| 10 to 20% | 20 | 34,944 | 10,009 |
+| Over 20% | 23 | 40,210 | 29,826 |
+
+Idle UEs are no longer forgotten, but a tenth took over 97 s. Which homes held those up, and what silenced the quiet pods, was not traced in this run.
+
+**Why it has no report.** The first host had every summary, and so had only to merge them. That explains the 100,000 longest silences, each against all that was recorded on its way, and it did so on one processor.
+With this run's 2.6 million events, a made-up silence of 1 s takes 0.6 ms, and one of 10 s takes 7 ms. So a collapse can take ten minutes, which fits, though the host itself was not profiled. It now uses every processor. No peak has been played with that.
+
+**What the three peaks say.** Each lost a third or more of its calls, on different machines, many of them robbed. So they cannot show whether the fixes between them helped. Even pods that lost under 5% dropped 6 to 9% in the last two, since every pod needs other machines. The question whether the peak passes on machines of its own is open.
