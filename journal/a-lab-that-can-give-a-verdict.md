@@ -175,4 +175,4 @@ Idle UEs are no longer forgotten, but a tenth took over 97 s. Which homes held t
 **Why it has no report.** The first host had every summary, and so had only to merge them. That explains the 100,000 longest silences, each against all that was recorded on its way, and it did so on one processor.
 With this run's 2.6 million events, a made-up silence of 1 s takes 0.6 ms, and one of 10 s takes 7 ms. So a collapse can take ten minutes, which fits, though the host itself was not profiled. It now uses every processor. No peak has been played with that.
 
-**What the three peaks say.** Each lost a third or more of its calls, on different machines, many of them robbed. So they cannot show whether the fixes between them helped. Even pods that lost under 5% dropped 6 to 9% in the last two, since every pod needs other machines. The question whether the peak passes on machines of its own is open.
+**What the three peaks say.** Each lost 30% or more of its calls, on different machines, many of them robbed. So they cannot show whether the fixes between them helped. Even pods that lost under 5% dropped 6 to 9% in the last two, since every pod needs other machines. The question whether the peak passes on machines of its own is open.
