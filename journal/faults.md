@@ -1086,3 +1086,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2954 | [An idle UE that had not moved 15 s after its window was never moved](what-the-gap-waits-for.md#idle-moves) | Fixed: its edge keeps the window for 5 minutes | `TestIdleMoves` |
 | 2955 | [The last idle moves were due with only 15% of the window left](what-the-gap-waits-for.md#idle-moves) | Fixed: 30% | `TestIdleMoves` |
 | 2794 | [Late acks passed for a policer, and cut a window to 256 bytes](an-edge-that-falls-behind.md#late-acks-passed-for-loss-2794) | Fixed | `TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer` |
+| 2914 | [A flood of replayed attaches at a plane with thin links drops moving calls](verdicts-of-the-release.md#the-outside-cases). It is the third part of 178. | **Open** | None |
+| 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
+| 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit) | **Open**; seen once | None |
