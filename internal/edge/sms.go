@@ -35,6 +35,7 @@ type smsContext struct {
 	// It has acknowledged so many TPDUs of that letter, and so many of all. total is the RP reference of the next.
 	letter       uint64
 	taken, total uint8
+	parts        uint8 // how many TPDUs that letter has
 	sentUnixMs   int64 // when it was sent that one, or zero
 	rejected     bool  // it has refused that one for good. This is not coded, so the next edge may ask once more.
 }
@@ -51,6 +52,7 @@ func (s *smsContext) Code(c *wire.Codec) {
 	wire.Int(c, &s.letter)
 	wire.Int(c, &s.taken)
 	wire.Int(c, &s.total)
+	wire.Int(c, &s.parts)
 	wire.Int(c, &s.submittedUnixMs)
 	wire.Int(c, &s.sentUnixMs)
 }
@@ -121,15 +123,17 @@ func (e *smsFunction) hearSMS(u *ue, container []byte) {
 		s.sentUnixMs = 0
 		e.saySMS(u, m.Answer(sms.Accepted, 0))
 	default:
-		e.takeSMSAnswer(s, m)
+		e.takeSMSAnswer(u, m)
 	}
 	e.tendSMS(u)
 }
 
 // takeSMSAnswer takes an RP-ACK or an RP-ERROR for the SMS that a UE was last sent, and ignores anything else.
-func (e *smsFunction) takeSMSAnswer(s *smsContext, m *sms.Message) {
+func (e *smsFunction) takeSMSAnswer(u *ue, m *sms.Message) {
+	s := &u.sms
 	switch {
 	case s.letter == 0 || m.Reference != s.total:
+		return
 	case m.Kind == sms.Accepted:
 		e.counters[SMSDelivered]++
 		s.taken++
@@ -137,6 +141,21 @@ func (e *smsFunction) takeSMSAnswer(s *smsContext, m *sms.Message) {
 		s.sentUnixMs = 0
 	case m.Kind == sms.Rejected && !sms.IsTemporary(m.Cause):
 		s.rejected = true
+	default:
+		return
+	}
+	// A successor or a target has the letter only from the home's next delivery. The UE may have deregistered by then.
+	if u.hasPhone && e.proxy.NextLetter(u.phone) == nil {
+		e.reportAnswer(u)
+	}
+}
+
+// reportAnswer tells the home how far a UE has got with the letter that it was last sent.
+func (e *smsFunction) reportAnswer(u *ue) {
+	if s := &u.sms; s.taken >= s.parts {
+		e.proxy.KeepLetter(e.now, u.phone, s.letter)
+	} else {
+		e.proxy.KeepPart(e.now, u.phone, text.Partial{Number: s.letter, Taken: s.taken, Rejected: s.rejected})
 	}
 }
 
@@ -144,7 +163,7 @@ func (e *smsFunction) takeSMSAnswer(s *smsContext, m *sms.Message) {
 // for long enough to see that logged, so it tells the target too.
 func (e *smsFunction) hearCrossedSMS(u *ue, container []byte) {
 	if answer, err := sms.Decode(container, true); err == nil && (answer.Kind == sms.Accepted || answer.Kind == sms.Rejected) {
-		e.takeSMSAnswer(&u.sms, answer)
+		e.takeSMSAnswer(u, answer)
 		e.reportProgress(u)
 		e.noteTarget(u.conn, &smsAnswerNote{container})
 	}
@@ -157,7 +176,7 @@ func (n *smsAnswerNote) Code(c *wire.Codec) { c.Bytes(&n.container) }
 
 func (e *smsFunction) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
 	if answer, err := sms.Decode(note.container, true); err == nil {
-		e.takeSMSAnswer(&u.sms, answer)
+		e.takeSMSAnswer(u, answer)
 		e.touch(u)
 		e.tendSMS(u)
 	}
@@ -292,7 +311,7 @@ func (e *smsFunction) reportProgress(u *ue) {
 		letter = e.proxy.NextLetter(u.phone)
 	}
 	if s := &u.sms; letter != nil && letter.Number == s.letter && (s.rejected || s.taken > e.proxy.TakenOf(u.phone, s.letter)) {
-		e.proxy.KeepPart(e.now, u.phone, text.Partial{Number: s.letter, Taken: s.taken, Rejected: s.rejected})
+		e.reportAnswer(u)
 	}
 }
 
@@ -313,7 +332,7 @@ func (e *smsFunction) deliverSMS(u *ue) {
 		return
 	}
 	if s.letter != letter.Number || s.taken != taken {
-		s.letter, s.taken, s.rejected = letter.Number, taken, false
+		s.letter, s.taken, s.parts, s.rejected = letter.Number, taken, uint8(len(all)), false
 		s.total++ // so that a late answer to another SMS is not taken for this one's
 	}
 	coded, err := all[taken].MarshalBinary()

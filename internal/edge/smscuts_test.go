@@ -229,3 +229,107 @@ func TestNoSMSIsRefusedWhoseAnswerAShortCutHasTaken(t *testing.T) {
 		r.require(len(*causes) == 1 && ((*causes)[0] == 0) == (len(b.got) == 1), "cut after %v, %q is delivered, and the answers are %v", delay, b.got, *causes)
 	}
 }
+
+// Bug 2873. Whoever is to tell the home has the UE's context, and has yet to be sent the letter.
+func TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover(t *testing.T) {
+	for name, play := range map[string]func(r *rig, b *texter, acknowledge func()){
+		"the successor hears the RP-ACK": func(r *rig, b *texter, acknowledge func()) {
+			r.a.takeOver(50 * ms)
+			acknowledge()
+			r.wait(200 * ms)
+			b.Deregister(true)
+		},
+		"the successor hears it before it is served": func(r *rig, b *texter, acknowledge func()) {
+			r.a.kill()
+			acknowledge()
+			b.Deregister(true)
+			r.wait(50 * ms)
+			r.a.resume()
+		},
+		"the edge dies before its core has it": func(r *rig, b *texter, acknowledge func()) {
+			r.a.lossy = true
+			acknowledge()
+			r.wait(20 * ms)
+			r.a.takeOver(50 * ms)
+			r.wait(200 * ms)
+			b.Deregister(true)
+		},
+		"the edge dies before its core has the goodbye either": func(r *rig, b *texter, acknowledge func()) {
+			r.a.lossy = true
+			acknowledge()
+			b.Deregister(true)
+			r.wait(20 * ms)
+			r.a.takeOver(50 * ms)
+		},
+		"the target hears it": func(r *rig, b *texter, acknowledge func()) {
+			r.a1.HandOver(b.UE, r.b1.GNB, nr.Completes)
+			r.Await(second, "it has arrived", func() bool { return b.Handovers == 1 && b.Serving() })
+			acknowledge()
+			b.Deregister(true)
+		},
+		"the source's core misses it": func(r *rig, b *texter, acknowledge func()) {
+			edge, core := r.addressesOfA()
+			r.Drop = func(from, to netip.AddrPort) bool { return from == edge && to == core }
+			acknowledge()
+			r.wait(20 * ms)
+			r.Drop = nil
+			r.a1.HandOver(b.UE, r.b1.GNB, nr.Completes)
+			r.Await(second, "it has arrived", func() bool { return b.Handovers == 1 && b.Serving() })
+			b.Deregister(true)
+		},
+	} {
+		for _, body := range []string{"once", strings.Repeat("long ", 40)} {
+			t.Run(fmt.Sprintf("%s/%.4s", name, body), func(t *testing.T) {
+				r := newRigWithALongLease(t)
+				a, b := r.texter(r.b1), r.texter(r.a1)
+				var first *sms.Message
+				again := 0
+				b.Intercept = func(m *sms.Message) bool {
+					switch {
+					case m.Kind != sms.Data:
+					case first == nil:
+						first = m
+					case slices.Equal(m.TPDU, first.TPDU):
+						again++
+					}
+					return true
+				}
+				a.SendText(b.number, body, "it is ", text.Terms{WantsReport: true})
+				r.Await(second, "the SMS arrives", func() bool { return first != nil })
+				play(r, b, func() { b.SaySMS(first.Answer(sms.Accepted, 0)) })
+				r.wait(2 * second)
+				isReported := slices.Equal(a.got, []string{"it is delivered"})
+				r.switchOn(b.phone, r.a1)
+				r.wait(2 * second)
+				r.require(again == 0 && isReported == (text.Segments(body) == 1), "the SMS comes again %d times, and its sender has %q", again, a.got)
+			})
+		}
+	}
+}
+
+// Bug 3000. The edge repeats only its last acknowledgement.
+func TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText(t *testing.T) {
+	r := newRigWithALongLease(t)
+	a, b := r.texter(r.b1), r.texter(r.a1)
+	long := strings.Repeat("long ", 40)
+	b.Deregister(true)
+	r.wait(second)
+	a.SendText(b.number, "once", "", text.Terms{})
+	a.SendText(b.number, long, "", text.Terms{})
+	r.wait(second)
+	sent := 0
+	b.Intercept = func(m *sms.Message) bool {
+		if m.Kind == sms.Data {
+			sent++
+			r.a.lossy = sent < 3
+		}
+		return sent == 3
+	}
+	b.SwitchOn(r.a1.GNB)
+	r.Await(2*second, "it has acknowledged a part of the second", func() bool { return sent == 3 })
+	b.Deregister(true)
+	r.wait(2 * second)
+	b.Intercept = nil
+	r.switchOn(b.phone, r.a1)
+	r.requireLetters(b, second, "once", long)
+}

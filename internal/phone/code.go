@@ -78,6 +78,7 @@ func (p *phone) code(c *stateCoder) {
 	}
 	if wire.Optional(c.Codec, &p.texts) {
 		p.texts.Code(c.Codec)
+		p.texts.unlogged.code(c.Codec)
 	}
 	p.books.code(c)
 	p.stay.code(c)

@@ -30,8 +30,10 @@ var staysBehind = []string{
 	"flows.interval", "phone.inInterval", "flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "exempt.namedAt", "exempt.namedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "flowAccount.settledAt", "troubles.open", "troubles.refusal", "troubles.refusedAt", "troubles.mutedAt", "troubleQueue.tries", "troubleQueue.reportAt", "Outbound.asks", "hosts.shuns",
 	// A fragment that follows its datagram's first across a move counts as a stranger's.
 	"hosts.up", "hosts.down",
+	// An acknowledgement is repeated anew, and its proof is the core's.
+	"unlogged.repeats", "unlogged.at", "Acknowledgement.Proof",
 	// The home delivers letters again.
-	"texts.outbox", "texts.unlogged", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
+	"texts.outbox", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
 
 	// A relayed phone has none of these.
 	"phone.sim", "phone.records", "phone.attaching", "phone.attachBackoff", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",

@@ -92,8 +92,6 @@ func (p *phone) askToDetach() {
 	if p.usage.hasUnsaved() {
 		p.report()
 	}
-	if p.texts != nil && p.texts.unlogged.Partial.Number != 0 {
-		p.signal(p.node, p.texts.unlogged.Signal())
-	}
+	p.handInAcknowledgement()
 	p.signal(p.node, &radio.Leave{Detach: true, Spent: p.provenSpend()})
 }

@@ -87,9 +87,6 @@ func (b *Beam) Keep(now mono.Time, i Index, number uint64) {
 	if len(t.letters) == 0 {
 		t.letters = nil
 	}
-	if !p.frozen() { // its last state has gone, and Thaw asks for the next
-		p.outdate()
-	}
 	p.acknowledgeLetter(text.Acknowledgement{Partial: text.Partial{Home: t.mailbox, Number: number}, Whole: true})
 }
 
@@ -101,6 +98,7 @@ func (p *phone) tellMailbox(m wire.Coder) {
 }
 
 // unlogged is a standard UE's last acknowledgement, until its core has said that it has logged it. A native phone has its own on disk.
+// It is part of the phone's state, so the next process or edge goes on repeating it.
 type unlogged struct {
 	text.Acknowledgement
 	repeats uint8 // that are left
@@ -109,12 +107,35 @@ type unlogged struct {
 
 const acknowledgementRepeats = 8
 
+func (u *unlogged) code(c *wire.Codec) {
+	u.Partial.Code(c)
+	c.Bool(&u.Whole)
+	if c.Reading() && u.Partial.Number != 0 {
+		u.repeats = acknowledgementRepeats
+	}
+}
+
 func (p *phone) acknowledgeLetter(m text.Acknowledgement) {
 	p.tellMailbox(m.Signal())
 	if p.relayed != nil && p.cfg.Topology.AtLevel(level.V6) {
 		p.texts.unlogged = unlogged{m, acknowledgementRepeats, p.now.Add(textRetry)}
 		p.wake(p.texts.unlogged.at)
 	}
+	if !p.frozen() && !p.staged() { // Thaw or Commit asks for the next
+		p.outdate()
+	}
+}
+
+// handInAcknowledgement precedes a goodbye. The acknowledgement of a part may have replaced that of the letter before.
+func (p *phone) handInAcknowledgement() {
+	t := p.texts
+	if t == nil || t.unlogged.Partial.Number == 0 {
+		return
+	}
+	if !t.unlogged.Whole && t.Highest != 0 {
+		p.signal(p.node, &text.Took{Home: t.mailbox, Number: t.Highest})
+	}
+	p.signal(p.node, t.unlogged.Signal())
 }
 
 func (p *phone) repeatAcknowledgement() {
