@@ -3,10 +3,12 @@ package shard
 import (
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
+	"baton/internal/control/home"
 	"baton/internal/control/serving"
+	"baton/internal/model/session"
 )
 
-// Phones and replicas repeat a request until they see its effect. If a slow log took every repeat, it would grow slower still, and
+// Phones, edges and replicas repeat a request until they see its effect. If a slow log took every repeat, it would grow slower still, and
 // bars and handovers would wait behind the copies. What a leader has added is applied unless its term ends, so it drops a repeat until then.
 
 // awaited is the requests that are on their way into the log.
@@ -14,6 +16,13 @@ type awaited map[any]struct{}
 
 // batchOfReadings names a serving.Readings.
 type batchOfReadings struct{ boot, number uint64 }
+
+// askedSecret names a home.GiveSecret. Its repeats get the same answer, whatever else of them has changed.
+type askedSecret struct {
+	held   session.Ref
+	edge   session.NodeID
+	number uint64
+}
 
 // requestIn returns what a command has in common with its repeats, or nil if it is always to be logged.
 func requestIn(command wire.Coder) any {
@@ -38,6 +47,8 @@ func requestIn(command wire.Coder) any {
 		return *c
 	case *anchor.Shown:
 		return *c
+	case *home.GiveSecret:
+		return askedSecret{c.Held, c.Edge, c.Number}
 	}
 	return nil
 }

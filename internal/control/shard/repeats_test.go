@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -52,5 +53,32 @@ func TestASlowLogTakesNoRepeatOfWhatIsOnItsWay(t *testing.T) {
 	from.Signal(record()) // the phone has missed the answer
 	if w.run(time.Second); saved(stream.Usage) != 2 || len(leader.lead.awaited) != 0 {
 		t.Errorf("a repeat after the answer is not logged, or %d requests are still awaited", len(leader.lead.awaited))
+	}
+}
+
+// Bug 3001.
+func TestASlowHomeLogsAnEdgesRequestForASecretOnce(t *testing.T) {
+	w := newBilledWorld(t)
+	leader := w.leader(homeA)
+	isLogged := func(number uint64, attempt byte) bool {
+		request := peer.AskSecret{Held: session.Ref{ID: session.NewID(homeA, 1), Epoch: 1}, Number: number, Request: session.Tag{attempt}}
+		before := len(leader.lead.entry)
+		leader.post.Propose(&home.GiveSecret{AskSecret: request, Edge: 7 << 16, At: home.Place{Shard: servingPlane}}, true)
+		return len(leader.lead.entry) > before
+	}
+	leader.cfg.Network = withoutBulk{leader}
+	for attempt := range byte(4) {
+		if logged := isLogged(1, attempt); logged != (attempt == 0) {
+			t.Errorf("attempt %d is logged: %v", attempt, logged)
+		}
+		w.run(500 * time.Millisecond)
+	}
+	if !isLogged(2, 0) {
+		t.Error("another request is taken for a repeat")
+	}
+	leader.cfg.Network = leader
+	w.run(time.Second)
+	if len(leader.lead.awaited) != 0 || !isLogged(1, 4) {
+		t.Error("an edge that has missed the answer gets no other")
 	}
 }
