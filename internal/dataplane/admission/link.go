@@ -23,6 +23,8 @@ const (
 	cautiousGrowth = 0.15
 	// Once a queue has lasted at only one node, reservations wait for none but a shared queue for this long.
 	sickFor = 5 * time.Second
+	// A queue that has outlasted the siblings' by this much is one node's. It may have calls thinned, which keep their other legs, but ends none.
+	outlastsBy = 200 * time.Millisecond
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
 	// A call that was admitted within youngFor, or during a shortage, is its likely cause, and is thinned at once.
@@ -205,10 +207,10 @@ func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 // tendLink takes the steps above.
 func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*Report) {
 	own, shared := b.queueOf(l, reports)
-	shared = shared || own && l.thinned > 0 // a queue that was shared counts until it has gone, though a sibling's goes first
 	if l.alone.count(tick, own && !shared) {
 		l.sickAt = now
 	}
+	shared = shared || own && l.thinned > 0 // a queue that was shared counts until it has gone, though a sibling's goes first
 	sick := l.sickAt != 0 && now.Sub(l.sickAt) < sickFor
 	l.queued = shared || own && !sick
 	if l.queue != session.NoQueue && !sick {
@@ -229,7 +231,7 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	switch {
 	case !short:
 		b.thin(now, l, 0)
-	case lasting && l.proved(now):
+	case lasting && l.proved(now) && l.alone.lasted < outlastsBy:
 		b.cut(now, l)
 	case now.Sub(l.thinnedAt) >= reportTakes:
 		b.thin(now, l, l.toThin())

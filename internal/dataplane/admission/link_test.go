@@ -200,3 +200,22 @@ func TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone(t *testing.T) {
 		t.Errorf("only %d were kept", neverRefused(s.callers))
 	}
 }
+
+// Bug 3002. One replica of the anchor is slow, and the way to another has a queue for a moment, as in any storm.
+func TestAQueueThatWasSharedOnlyForAMomentEndsNoCall(t *testing.T) {
+	s := settledShard(30)
+	s.dial(replicas*70, TickEvery)
+	passedAt := s.now.Add(100 * time.Millisecond)
+	s.passes = func(replica int, sent float64) session.Passage {
+		if replica == 0 || replica == 1 && s.now < passedAt {
+			return session.Passage{Queue: session.LongQueue, Drains: sent < 50, BytesPerS: 50 * callBytesPerS}
+		}
+		return session.Passage{}
+	}
+	s.run(2 * time.Second)
+	s.dial(replicas*20, time.Second)
+	s.run(3 * time.Second)
+	if neverRefused(s.callers) < len(s.callers) {
+		t.Errorf("only %d calls of %d were kept", neverRefused(s.callers), len(s.callers))
+	}
+}
