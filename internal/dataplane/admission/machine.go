@@ -54,6 +54,7 @@ type machine struct {
 	agesToldAt   mono.Time
 	endedAt      mono.Time // when it last ended calls
 	provedAt     mono.Time // when a proved budget was last reached, or zero once it has ended
+	adoptedAt    mono.Time // when it last took one over from a sibling
 }
 
 // budget returns how many calls a shard of such replicas can carry with one of them dead, or Unlimited if this one is too idle to tell.
@@ -99,7 +100,7 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 		measured = b.keepBudget(now, tick, measured, calls)
 	case proof != nil:
 		measured = min(measured, proof.Budget)
-		m.surgedAt, m.fewOlder = heardAt.Add(-proof.SurgeAge), proof.FewOlder
+		m.adoptedAt, m.surgedAt, m.fewOlder = now, heardAt.Add(-proof.SurgeAge), proof.FewOlder
 		b.beginBudget(now, measured)
 	case m.shortage.count(tick, reached) && b.overwhelmed(measured), m.unfit > 0 && reached:
 		b.findSurge(now)
@@ -121,9 +122,9 @@ func (b *Book) beginBudget(now mono.Time, budget int) {
 	b.takeBack(now, budget)
 }
 
-// proof returns nil once the budget has not been reached for half of its life, so that siblings cannot keep each other's alive.
+// proof returns nil unless this replica has seen the budget reached within half of its life, so that siblings cannot keep each other's alive.
 func (m *machine) proof(now mono.Time) *Proof {
-	if !within(now, m.provedAt, budgetLasts/2) {
+	if m.provedAt == m.adoptedAt || !within(now, m.provedAt, budgetLasts/2) {
 		return nil
 	}
 	return &Proof{Budget: int(m.proved), SurgeAge: now.Sub(m.surgedAt), FewOlder: m.fewOlder}

@@ -99,3 +99,34 @@ func TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3021. Each offered a budget that it had only taken over as if it had just reached it.
+func TestReplicasThatRestartInTurnKeepNoBudgetAlive(t *testing.T) {
+	s, _ := filledSlowly()
+	supply := slowSupply
+	supply.SharesProofs = true
+	s.supply = func(int) Supply { return supply }
+	s.run(time.Second)
+	supply.Level = 0
+	kept := 0
+	for _, c := range s.callers {
+		if c.place.Held() && kept < slowBudget*2/3 {
+			kept++
+		} else {
+			c.speaksAt = mono.Never
+		}
+	}
+	for restarted := range replicas - 1 {
+		s.run(budgetLasts * 2 / 5)
+		s.books[restarted] = NewBook(plane.Node(restarted), replica{s, restarted}, flight.New())
+		for i := restarted; i < len(s.callers); i += replicas {
+			s.callers[i].place = Place{Session: s.callers[i].place.Session}
+		}
+	}
+	s.run(6 * budgetLasts)
+	for i, b := range s.books {
+		if b.machine.provedAt != 0 {
+			t.Errorf("replica %d still has a budget, a minute after the shortage", i)
+		}
+	}
+}
