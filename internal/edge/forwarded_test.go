@@ -154,7 +154,7 @@ func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
 			for address := p.Address; p.down.sent < 30; r.wait(20 * ms) {
 				r.sendDown(p, address, true)
 			}
-			r.Await(c.late+2*second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
+			r.Await(c.late+second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
 			r.require(len(p.down.heard) == 20, "it has heard %d frames", len(p.down.heard))
 			r.requireBilledAsHeard(p)
 		})
