@@ -1095,3 +1095,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3002 | [A queue that was left at one replica ended calls, and limited its link](bug-3002-a-slow-anchor-replica.md) | Fixed | `TestAQueueThatWasSharedOnlyForAMomentEndsNoCall` |
 | 3003 | [Queues at two slow nodes pass for a thin link](bug-3002-a-slow-anchor-replica.md) | **Open** | None |
 | 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | **Open** | None |
+| 3020 | [A UE that came back from a dead target had no downlink until it spoke](second-reading-of-the-release.md#a-ue-that-comes-back-from-a-dead-target-3020) | **Open** | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
+| 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
