@@ -31,12 +31,13 @@ Every line that the range removes from a test, a checker or a scenario was read.
 | 77284803: all downlink is held after a late cancel | **Right for the bill, and it can drop a call.** See 3020. |
 | 67c3968c: a request has no packet's label | **Stands.** Nothing else goes on N3 within a delivery. |
 | 2790, 2791: waits at the gate | **Stand.** Every turn leaves by the courier, also without a mirror, so its record has no holes. |
-| 2792: a stalling mirror waits 150 ms | **Stands.** A longer wait weakens no fence. Such a takeover adds 100 ms to the 200 that a full edge's calls already hear. |
+| 2792: a stalling mirror waits 150 ms | **Stands.** A longer wait weakens no fence. But it adds 100 ms to the 200 that a full edge's calls already hear, so a real death can then drop them. The limits now say so. |
+| 6f01fb12: turns of 4 ms | **Stands.** Its test follows the new rule, is as exact, and has one more case. No test covers the threshold of 2,000 UEs. A UE that leaves over 1 s after its command may meet long turns, until it has arrived. |
 | 2793, 2794 | **Stand.** Voice either way counts as a call. Lost segments are still sent again, and count against the window while reports show loss. |
 | 2950, 2951, 2953 | **Stand.** A timer ends each wait for a frame, after 60 ms. 2951 sends only frames that 0.7.0 knows. |
 | 2952: frames also try a link on probation | **Stands.** Frames between edges already went on both legs, so each is taken any number of times. |
 | 2954, 2955: idle moves | **Stand.** The target of a late UE may now take it unchallenged for 5 minutes after its window, not 15 s. It has that UE's checkpoint in the clear anyway. |
-| 668790a4 (3040): an inactive UE waits for its forwarded packets | **Stands.** That wait ends within 10 s. |
+| 3040: an inactive UE waits for its forwarded packets | **Stands.** That wait ends within 10 s. This reading missed that its first form held up releases where gNBs forward directly; the package's tests found that. The second form does not cover a first packet that a source reads only after it has answered the commit. |
 
 ## A UE that comes back from a dead target (3020)
 
