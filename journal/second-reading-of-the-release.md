@@ -38,6 +38,8 @@ Every line that the range removes from a test, a checker or a scenario was read.
 | 2952: frames also try a link on probation | **Stands.** Frames between edges already went on both legs, so each is taken any number of times. |
 | 2954, 2955: idle moves | **Stand.** The target of a late UE may now take it unchallenged for 5 minutes after its window, not 15 s. It has that UE's checkpoint in the clear anyway. |
 | 3040: an inactive UE waits for its forwarded packets | **Stands.** That wait ends within 10 s. This reading missed that its first form held up releases where gNBs forward directly; the package's tests found that. The second form does not cover a first packet that a source reads only after it has answered the commit. |
+| ebe4a270 (2873): an RP-ACK outlasts a takeover | **Stands.** Only edges' records change, under a new format. A successor's acknowledgement names no home, which level 6 does not need. Before level 6 the core drops it, so 2873 remains until an upgrade is finalised. |
+| 9d867ace (3002): one replica's queue ends no call | **Stands.** A lone queue is forgotten slowly, so a link that turns thin just after one has its calls thinned for longer before any is ended. |
 
 ## A UE that comes back from a dead target (3020)
 
