@@ -217,3 +217,18 @@ func TestAPacketIsBilledOnceThoughACancelFollowsTheLastState(t *testing.T) {
 	r.requireBilledAsHeard(p)
 	r.require(len(p.down.heard) == 1 && r.a.count(edge.HandoversCancelled) == 1, "it has heard %d packets", len(p.down.heard))
 }
+
+// Bug 3040. The packet waits among the source's messages, and the target gNB finds the UE inactive meanwhile.
+func TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	r.ping(p)
+	r.strand(p, r.b1, false)
+	r.After(3*second, r.starve(r.b))
+	r.wait(2 * second)
+	r.b1.Release(p.UE)
+	r.Await(2*second, "the UE is released", func() bool { return r.b1.Connections() == 0 })
+	r.requireBilledAsHeard(p)
+	r.require(len(p.down.heard) == 2, "it has heard %d packets", len(p.down.heard))
+}
