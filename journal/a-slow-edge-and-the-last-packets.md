@@ -63,6 +63,37 @@ Side by side, on two processors each and with 160 pauses, the third rule took `s
 
 Five new seeds, 9751 to 9755, ran at full size on five processors of a crowded machine. All kept every promise, with exact bills. Three passed. Two dropped 2 and 4 calls of the first group just after the cut, where the lab itself was 16 and 18 ms late. A sixth, before the last fix, ran 1.3 s late and collapsed. Its bills were exact, and it broke `revocation` 7 times and `stale_rejected` twice.
 
+## The wrong bills that are left
+
+Beside busy loops, a scaled `quick-storm` broke `usage_exactly_once` for 18 to 116 UEs, and for 841 with the lanes' helpers off. Those records were not kept, nor was that of the collapsed `standard-staging`, seed 9741. The one kept record had 24 UEs overbilled by a frame or so. Its five examples had left a stalled source, and it was older than the fixes above.
+
+So they were played again, once each, with a print for every stray and for bytes that came off a count. `bench/thief.py` made the pauses. The first run lacked the fix of 3040.
+
+| run | pauses | wrong bills | kind |
+|---|---|---|---|
+| `quick-storm`, 12,000 UEs, four shared processors | Edges: 30%, 5 to 70 ms | 12 over, by 1 or 2 frames | Overflow |
+| `quick-storm`, 4,000 UEs, two | Edges: 20%, 5 to 110 ms | 1 over, by 2 frames | Lost radio |
+| `quick-storm`, 2,000 UEs and 810 calls, two | Edges: 15%, 20 to 130 ms | 216 under, by a packet | Takeover |
+| `starved-edge`, two | Edges: 70%, 10 to 60 ms | None | |
+| `standard-staging`, seed 9741, two | None; the lab ran 0.4 s late | 1 over, by 3 frames | Lost radio |
+| The same with 5,500 UEs, two | Edges, nodes and gNBs: 35%, 0.2 to 1.3 s | 861 under, by 988 kB of 150 MB | 110 takeovers, and silent gNBs |
+
+- **Takeover: a stated limit.** A successor had taken back a packet for each of the 216 bills. The lab allows that only where a scenario orders the takeover. We left it so, since a takeover that nothing ordered should fail a run.
+- **Silent gNB: a stated limit.** A gNB that is paused for 600 ms seems cut off. Its unproven packets come off the bill if their UE leaves or the edge is taken over, though it delivers them when it wakes. The prints show the first, and one write-off of a whole path. They do not cover the second, and 150 of the 861 bills had no print of a loss. One of those was read, and fits it. So most of that run's bytes are explained only by the code.
+- **Lost radio: a stated limit.** The UE lost its cover before a late Handover Command, and came up at the other edge by itself. The old gNB forwarded its frames to a tunnel that was closed by then. They had reached that gNB, so they are billed, but the lab counts a stray only at the target.
+- **Overflow: bug 3041, open.** All 14 frames were handed back within 3 ms. The source never read them, and reported an overflow of its socket 12 ms later.
+- **Inactive UE: bug 3040, fixed.** It was found by reading, and shown in the edge's rig. The lab's gNBs release a UE after 2 s, and a target can be further behind than that. No run was traced to it.
+
+| option for 3041 | why not |
+|---|---|
+| After an overflow, write off what is unproven for each UE that has its command | The edge cannot tell which packets were handed back. Most were delivered, so it would make more bills wrong than right. |
+| A socket of their own for forwarding tunnels | The kernel steers a run of datagrams by its first, and the Echo Response could overtake them. |
+| Count a stray at the target | It needs a model: see above. |
+
+**Seed 9741.** The plain replay broke neither `revocation` nor `stale_rejected`. The one with long pauses broke both. Of its 21 cases of `revocation`, 18 were UEs that passed a balance, by 1,073 bytes in all, which fits unbilled downlink that was spent again. Three were balances that took 5.2 to 6.0 s (bug 89). Its three cases of `stale_rejected` were up to 6.5 ms late, which fits 2546. Whether the first run's were of these kinds is not known.
+
+**The fourth peak** had no report. Its bills ended 39,072 bytes short of 52.5 GB, which is exactly 444 frames. Its logs have four takeovers, of about 830 calls each, so that fits the limit. It is a net figure, and could hide bills that are too high.
+
 ## Outboxes that do not drain
 
 The third peak ended with 4,300 records in outboxes, and bills that were 2.3 MB short and had long stood still. A run with pauses ends likewise, for 40 s after its bills are exact. There 98% of the records are phones' reports of silences, for their histories, which share the counts' stream. So that figure is no sign of lost usage. The peak's own records were not kept. It had at least 18 takeovers and lacked the fix of 2650, which may explain its 2.3 MB. That is not shown.
