@@ -76,10 +76,12 @@ So they were played again, once each, with a print for every stray and for bytes
 | `quick-storm`, 2,000 UEs and 810 calls, two | Edges: 15%, 20 to 130 ms | 216 under, by a packet | Takeover |
 | `starved-edge`, two | Edges: 70%, 10 to 60 ms | None | |
 | `standard-staging`, seed 9741, two | None; the lab ran 0.4 s late | 1 over, by 3 frames | Lost radio |
-| The same with 5,500 UEs, two | Edges, nodes and gNBs: 35%, 0.2 to 1.3 s | 861 under, by 988 kB of 150 MB | 110 takeovers, and silent gNBs |
+| The same with 5,500 UEs, two | Edges, nodes and gNBs: 35%, 0.2 to 1.3 s | 861 under, by 988 kB of 150 MB | 110 takeovers, silent gNBs and a lost answer |
+| The same, five | Edges and nodes only | 579 under, by 370 kB | 88 takeovers and a lost answer |
 
 - **Takeover: a stated limit.** A successor had taken back a packet for each of the 216 bills. The lab allows that only where a scenario orders the takeover. We left it so, since a takeover that nothing ordered should fail a run.
-- **Silent gNB: a stated limit.** A gNB that is paused for 600 ms seems cut off. Its unproven packets come off the bill if their UE leaves or the edge is taken over, though it delivers them when it wakes. The prints show the first, and one write-off of a whole path. They do not cover the second, and 150 of the 861 bills had no print of a loss. One of those was read, and fits it. So most of that run's bytes are explained only by the code.
+- **Silent gNB: a stated limit.** A gNB that is paused for 600 ms seems cut off. Its unproven packets come off the bill if their UE leaves or the edge is taken over, though it delivers them when it wakes. The prints show the first. They do not cover the second, and 150 of the 861 bills had no print of a loss. One of those was read, and fits it. With no gNB paused, every wrong bill had a print.
+- **Lost answer: a stated limit, with a cause that is not traced.** Once in each of the last two runs, an edge wrote off a whole path, about 2 s after it had taken over. Neither end reported an overflow. That explains most of the 579: three or four frames as a rule, and up to 16 kB, which is more than the stated 40 ms unless a backlog left in them. We guess that the deposed member read an Echo Response. It is the first thing to trace next.
 - **Lost radio: a stated limit.** The UE lost its cover before a late Handover Command, and came up at the other edge by itself. The old gNB forwarded its frames to a tunnel that was closed by then. They had reached that gNB, so they are billed, but the lab counts a stray only at the target.
 - **Overflow: bug 3041, open.** All 14 frames were handed back within 3 ms. The source never read them, and reported an overflow of its socket 12 ms later.
 - **Inactive UE: bug 3040, fixed.** It was found by reading, and shown in the edge's rig. The lab's gNBs release a UE after 2 s, and a target can be further behind than that. No run was traced to it.
@@ -90,7 +92,7 @@ So they were played again, once each, with a print for every stray and for bytes
 | A socket of their own for forwarding tunnels | The kernel steers a run of datagrams by its first, and the Echo Response could overtake them. |
 | Count a stray at the target | It needs a model: see above. |
 
-**Seed 9741.** The plain replay broke neither `revocation` nor `stale_rejected`. The one with long pauses broke both. Of its 21 cases of `revocation`, 18 were UEs that passed a balance, by 1,073 bytes in all, which fits unbilled downlink that was spent again. Three were balances that took 5.2 to 6.0 s (bug 89). Its three cases of `stale_rejected` were up to 6.5 ms late, which fits 2546. Whether the first run's were of these kinds is not known.
+**Seed 9741.** The plain replay broke neither `revocation` nor `stale_rejected`. The two with long pauses broke both, and the second broke `single_owner` once. Of the first's 21 cases of `revocation`, 18 were UEs that passed a balance, by 1,073 bytes in all, which fits unbilled downlink that was spent again. Three were balances that took 5.2 to 6.0 s (bug 89). Its three cases of `stale_rejected` were up to 6.5 ms late, which fits 2546. Whether the original run's were of these kinds is not known.
 
 **The fourth peak** had no report. Its bills ended 39,072 bytes short of 52.5 GB, which is exactly 444 frames. Its logs have four takeovers, of about 830 calls each, so that fits the limit. It is a net figure, and could hide bills that are too high.
 
