@@ -127,7 +127,7 @@ func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
-	case c.inflow != nil: // it has paid for what is still to be forwarded. Its other downlink goes on meanwhile.
+	case e.mayBeForwardedMore(c): // it has paid for what is still to be forwarded. Its other downlink goes on meanwhile.
 		e.after(&c.releaseAt, lastPacketWait, func() { e.releaseRequested(c, cause) })
 	case e.isTalking(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
 		e.releaseIfQuiet(c)
