@@ -84,7 +84,7 @@ So they were played again, once each, with a print for every stray and for bytes
 - **Lost answer: a stated limit, with a cause that is not traced.** Once in each of the last two runs, an edge wrote off a whole path, about 2 s after it had taken over. Neither end reported an overflow. That explains most of the 579: three or four frames as a rule, and up to 16 kB, which is more than the stated 40 ms unless a backlog left in them. We guess that the deposed member read an Echo Response. It is the first thing to trace next.
 - **Lost radio: a stated limit.** The UE lost its cover before a late Handover Command, and came up at the other edge by itself. The old gNB forwarded its frames to a tunnel that was closed by then. They had reached that gNB, so they are billed, but the lab counts a stray only at the target.
 - **Overflow: bug 3041, open.** All 14 frames were handed back within 3 ms. The source never read them, and reported an overflow of its socket 12 ms later.
-- **Inactive UE: bug 3040, fixed.** It was found by reading, and shown in the edge's rig. The lab's gNBs release a UE after 2 s, and a target can be further behind than that. No run was traced to it.
+- **Inactive UE: bug 3040, fixed.** It was found by reading, and shown in the edge's rig. The lab's gNBs release a UE after 2 s, and a target can be further behind than that. No run was traced to it. The first fix waited for the end marker, which never passes an edge if the gNBs forward directly. So the release now waits only until the source has answered the commit, unless something has been forwarded.
 
 | option for 3041 | why not |
 |---|---|
