@@ -121,6 +121,6 @@ finalise() {
 	local kind=upgrade
 	pause 0
 	operate upgrade finalise
-	finish && grep -q '^level: 5' federation/federation.yaml || kind=upgrade_failed
+	finish && grep -qx "level: $("$bin/baton" version | awk '{ print $NF }')" federation/federation.yaml || kind=upgrade_failed
 	note $kind ground-1
 }
