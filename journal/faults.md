@@ -1099,3 +1099,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
 | 3040 | [A target that was behind released an inactive UE ahead of its forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | Fixed: the release waits for them | `TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket` |
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
+| 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed; the schedule has not been run since | None |
+| 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise` | **Open**; seen once | None |

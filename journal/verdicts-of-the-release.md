@@ -75,7 +75,13 @@ To run case 178 beside them was a mistake. No run billed a byte that was not del
 - **"All its downlink has been lost for 46 s" is not so.** That idle UE was sent two packets in that time, and lost both, each shortly before an idle move. It read texts in between. The judge joins losses that have no delivery between them. Why the two were lost is not traced.
 - **An idle UE had no downlink for 17 s after its edge lost its memory (2917),** until it sent. It had moved to another edge just as its own came back. By the code, a UE that has been heard once is not paged again for 16 s, though it may not have been told to register.
 
-The other schedules were not run on 446d4031.
+14 other schedules ran once on f6874468, with seed 8201, on two to four processors each.
+
+| schedules | verdict |
+|---|---|
+| `blinks`, `crashes`, `cuts`, `fades`, `gateways`, `homes`, `links`, `planes`, `radios`, `sites`, `texts`, `windows` | Passed |
+| `blackouts` | Could not judge one attach of 12 s, with its processors full for 5 s. The other rules held. |
+| `upgrade` | **Failed** two rules, with its processors full for 42 s. The script demanded level 5 of a `finalise` that had reached 6 (2918). That is mended, and the schedule was not run again. And two subscribers ended one version above their last acknowledged change, which followed the `finalise` (2919). That is not traced. |
 
 ## Other people's gNBs
 
@@ -112,4 +118,4 @@ The other runs that were asked for had been made, once each and on earlier commi
 - Any outside case after 0db2a7e5, but for 178.
 - `edges`, `edge_cores` and the long ranges of seeds after the commits that are named above.
 - 20,000 seeds of each test. Only two had that many.
-- The audit's other 30 schedules.
+- 16 schedules of the audit: `growth`, `shrinkage`, `elders`, `backups`, `clocks`, `restarts`, `backlog`, `hiccups`, `strands`, `uneven`, `stalls`, `leaders`, `loners`, `desks`, `overload`, `calm`.
