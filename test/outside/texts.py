@@ -107,7 +107,7 @@ def histories(r):
         for arrival in r.did(u, ["handed-over"], since, min(until, r.restore[0] if not restored else FOREVER) - 3):
             t, p = arrival["t"], arrival["gnb"] // 10
             if r.planes(u, t - 0.001, t - 0.001) != {p} and not r.did(u, ["off", "dies", "dismissed", "rejected"], t - 1, t + 1):
-                late = max([t] + [f["t"] for f in r.during(t, t + 3)]) + 3
+                late = max([t] + [f["t"] for f in r.during(t, t + 3)]) + (15 if r.severed([u], t, t) else 3)  # a dead core takes nobody
                 yield "it has each handover to another core", any(h["core"] == f"plane-{p}" and t - 2 < h["t"] < late for h in of("move")) or in_gap(t), r.say(u, t)
         for h in of("move") if r.roles[u] in ("pair", "ims", "web", "download", "roamer") else ():
             yield "it has no move of a connected UE to a core that it did not reach", int(h["core"][-1]) in r.planes(u, h["t"] - 15, h["t"] + 2), r.say(u, h["t"]) + h["text"]
