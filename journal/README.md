@@ -39,6 +39,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 
 - **[Models](spec-models.md) come first,** then [a simulation of the real code](simulation.md), and then [an audit from outside](audit.md).
 - **[The verdicts of the release](verdicts-of-the-release.md):** every outside case, the seeds, the audit and the second readings, and what was not run.
+- **[The outside check of the release](outside-check-of-the-release.md):** what clients sent and got, against each promise.
 - **[A run on stalling machines is void](a-lab-that-can-give-a-verdict.md),** and never a pass.
 - **[Where the time goes](where-the-time-goes.md)** in the main job, on one machine and on many.
 - **[What the gap waits for](what-the-gap-waits-for.md)** with standard UEs, and what is left of it.

@@ -1090,6 +1090,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
 | 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit) | **Open**; seen once | None |
 | 2873 | An SMS came again if its UE deregistered just after a takeover or a handover. A successor or a target told the home of an RP-ACK only once it had been sent the letter again, and knew nothing of one that its predecessor was still repeating. | Fixed: the UE's context says how many parts the letter has, and the phone's state has the RP-ACK that is not yet logged | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover` |
+| 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | **Open** | None |
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |
 | 3001 | A home whose log was slow logged each repeat of an edge's request for a secret | Fixed: a repeat is dropped until the first is applied. Its share of peak 3's backlog is not measured. | `TestASlowHomeLogsAnEdgesRequestForASecretOnce` |
 | 3002 | [A queue that was left at one replica ended calls, and limited its link](bug-3002-a-slow-anchor-replica.md) | Fixed | `TestAQueueThatWasSharedOnlyForAMomentEndsNoCall` |
