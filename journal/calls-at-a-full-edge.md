@@ -50,7 +50,16 @@ It was noticed after 700 ms, since witnesses were asked every 200. The active me
 
 ## What is not shown
 
-`edge-deaths` was run twice at full size on a quiet machine, after the first changes above. It dropped 2,553 and 1,098 calls. The longer visit, 2575 and the edge's lanes came later. With the visit and the lanes, 12,000 UEs dropped none and the longest silence was 259 ms. It has not been run at full size since (2576).
+`edge-deaths` was run twice at full size on a quiet machine, after the first changes above. It dropped 2,553 and 1,098 calls. The longer visit, 2575 and the edge's lanes came later. With the visit and the lanes, 12,000 UEs dropped none and the longest silence was 259 ms. The later runs at full size were these (2576):
+
+| commit | machine | seeds | calls dropped | longest silence, ms |
+|---|---|---|---|---|
+| 0db2a7e5 | Quiet | 9901, 9902 | 0, 0; both passed | Within 250 |
+| 546f4464 | A slower host, which withheld 238, 18 and 4 processor-seconds | 10201 to 10203 | 2,525, 80, 56 | 6,514, 375, 336 |
+| 496caf99 | The same, which withheld 327, 33 and 93 | 10211 to 10213 | 2,510, 12, 77 | 9,124, 314, 372 |
+| 6684ea71 | Quiet | 10203, 10204 | 0, 0; the second passed | 257, 219 |
+
+On the slower host edges took 159 to 175 processor-seconds, against 128, and the lab sent 25 to 67 ms late, against 4. Seed 10201 also billed 88 bytes that were not delivered. A mirror that has stalled waits 100 ms longer (2792), which may be part of those drops; 0db2a7e5 was not run there.
 
 A first turn with only uplink should save a call between two UEs about 30 ms. It was written, and left out because its one run was too noisy to judge.
 

@@ -62,3 +62,13 @@ It stays open. To take the condition out, or to bound the hold, brings back 2915
 A replica offers its proof for half of a budget's life, so that siblings cannot keep each other's alive. But one that took a budget over offered it as if it had just reached it. Two restarts 4 s apart put three replicas out of step. Whenever one's budget ended, another was offering its own.
 
 With the calls at two thirds of the budget, all three still had it a minute after the shortage. Meanwhile every call since the old surge counted as part of it. A replica now offers only a budget that it has itself seen reached.
+
+## The outside check's allowances
+
+Another reader took 3ad8f42e and ffd6efab, by reading only. The allowances for strangers' 4 kB, the gNB's 20 ms and the BYE stand. These are wider than their reasons, and have not been narrowed:
+
+- One stall of the recorder excuses a silence of any length. It should excuse only its own length. The full run excused none by it.
+- Any gap of 200 ms near a drop in a history justifies that drop, however long, though a drop needs 300. A silence that begins in a call's first second need not be listed, which the manual does not say.
+- A move may be listed late if its source was severed too, and not only if its target was dead.
+
+The allowance of 4 s for a retry, and the judge of credit, were not read. 045e8eb1 and b6856ca7 stand. So does ea6e7985's limit, though its case of a bar is known only from the code. 395c30e4 leaves the gap that is noted above.
