@@ -1090,6 +1090,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
 | 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit) | **Open**; seen once | None |
 | 2873 | An SMS came again if its UE deregistered just after a takeover or a handover. A successor or a target told the home of an RP-ACK only once it had been sent the letter again, and knew nothing of one that its predecessor was still repeating. | Fixed: the UE's context says how many parts the letter has, and the phone's state has the RP-ACK that is not yet logged | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover` |
+| 3061 | [A history had a drop of 310 ms that nobody heard](outside-check-of-the-release.md#the-repeat-that-failed), at a gateway's pause beside a takeover | **Open** | None |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | **Open** | None |
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |
 | 3001 | A home whose log was slow logged each repeat of an edge's request for a secret | Fixed: a repeat is dropped until the first is applied. Its share of peak 3's backlog is not measured. | `TestASlowHomeLogsAnEdgesRequestForASecretOnce` |
@@ -1097,6 +1098,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3003 | [Queues at two slow nodes pass for a thin link](bug-3002-a-slow-anchor-replica.md) | **Open** | None |
 | 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | **Open** | None |
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](second-reading-of-the-release.md#a-ue-that-comes-back-from-a-dead-target-3020) | **Open** | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
+| 3060 | [Two IMS calls were silent for 0.6 s at takeovers](outside-check-of-the-release.md#the-repeat-that-failed) | **Open** | None |
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
 | 3040 | [A target that was behind released an inactive UE ahead of its forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | Fixed: the release waits for them | `TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket` |
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |

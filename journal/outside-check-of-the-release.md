@@ -113,6 +113,16 @@ Each of the 70 rules flags a record that is damaged for it. Of the bills, 19 wer
 | 2874 | Both members of a handover's target edge were killed 0.1 s after the request. The call went on at its source, and its history has a drop of 3.2 s. | **Open.** It was seen once, and has no short case. |
 | 2875 | A history had a drop of 7 s, dated 1.3 s after its plane's leader was killed. The call had no silence then. | **Open.** It was seen once, and is not traced. |
 
+## The repeat that failed
+
+The whole check was played again on 1a09c4aa, for 630 s with 111 faults. **It failed,** and its record was not kept. No bill, credit, text, address or bar was wrong.
+
+| bug | what a client saw |
+|---|---|
+| 3060 | Two IMS calls were silent for 0.56 to 0.64 s, both ways: 4 cases of 196. One's active member was killed beside a lossy link. The other's was paused for 0.7 s. |
+| 2872 | Two drops were missing from histories. |
+| 3061 | A history had a drop of 310 ms that nobody heard, at a gateway's pause beside a takeover. |
+
 ## The earlier runs
 
 | seed | commit | time | faults | rounds of credit flagged | other flags |
