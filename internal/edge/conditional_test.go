@@ -359,6 +359,7 @@ func TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft(t *test
 			r.forwardData()
 			p := r.served(r.a1)
 			r.commandEarly(p, r.b1, 3*second)
+			r.cutOff(r.b.id) // or the target would say where the UE is
 			r.a.takeOver(60 * ms)
 			heard := len(p.down.heard)
 			r.sendDown(p, p.Address, false)
@@ -371,9 +372,35 @@ func TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft(t *test
 			r.a.behindBy = 0
 			r.wait(250 * ms)
 			r.require(len(p.down.heard) == heard+1, "it has had %d packets in all", len(p.down.heard)-heard)
+			r.Drop = nil
 			r.awaitArrival(p, r.b1)
 			r.wait(3 * second)
 			r.requireExactBills()
 		})
+	}
+}
+
+// So too if the target answers. The UE leaves in the takeover, and its old gNB's word of that is held up. The target has
+// sent an answer to the predecessor before, which the successor is given again.
+func TestASourcesSuccessorDeliversNothingToAUEThatHasLeftUnheard(t *testing.T) {
+	for _, outage := range []time.Duration{40 * ms, 80 * ms, 200 * ms} {
+		r := newRig(t, federation.Access{}, nil)
+		r.forwardData()
+		p := r.served(r.a1)
+		r.commandEarly(p, r.b1, 120*ms)
+		r.a.takeOver(100 * ms)
+		r.Await(second, "the target has heard the first successor", func() bool { return r.b.FirstProxy().Mesh().Reachable(r.a.id) })
+		r.wait(5 * ms)
+		r.a1.sendsAt = r.Now().Add(second)
+		r.a.kill()
+		r.wait(outage)
+		r.require(p.Cell() == r.b1.GNB, "the UE has not left")
+		r.a.resume()
+		r.a1.OnDownlink = func(*nr.UE, uint8, []byte) { r.Fatalf("after %v the old gNB is sent a packet", outage) }
+		for range 30 {
+			r.sendDown(p, p.Address, false)
+			r.wait(20 * ms)
+		}
+		r.require(len(p.down.heard) > 0 && r.a.count(edge.DownlinkPackets) == 0, "the UE has heard %d packets, and the source counts %v", len(p.down.heard), r.a.Status().Counters)
 	}
 }
