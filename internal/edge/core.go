@@ -86,6 +86,8 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 		u.lentTo = e.proxy.LentTo(u.phone)
 		e.fetched(u)
 		e.resume(u)
+	case proxy.Awaited:
+		e.stillAwaited(u)
 	case proxy.Left:
 		e.left(u)
 	}

@@ -58,7 +58,8 @@ const (
 const commandPause, briefPause = 100 * time.Millisecond, 40 * time.Millisecond
 
 // A target goes on by itself 100 ms after its UE has come, and nothing under the old epoch may follow that. So a successor holds
-// a commanded UE's downlink until it has uplink that is under seenWithin old, or for unseenFor, by when a gNB has repeated its word.
+// a commanded UE's downlink until it has uplink that is under seenWithin old, or the target says that the UE has not come. Failing both
+// it holds that for unseenFor, by when a gNB has repeated its word.
 const seenWithin, unseenFor = 40 * time.Millisecond, 500 * time.Millisecond
 
 // depart takes HandoverRequired (TS 38.413 8.4.1).
@@ -155,6 +156,19 @@ func (e *Edge) seen(u *ue) {
 	u.departure.unseenUntil, u.departure.paused = 0, false
 	e.awaitMove(u)
 	e.steer(u)
+}
+
+// stillAwaited takes a target's answer to a successor. If the UE comes there later, the target says so long before it goes on by itself.
+// The doubt of a stall stays, since the answer may be from before that.
+func (e *Edge) stillAwaited(u *ue) {
+	switch d := u.departure; {
+	case !d.isUnseen():
+	case e.leavers.settlesAt > e.now:
+		d.unseenUntil = e.leavers.settlesAt
+		e.awaitMove(u)
+	default:
+		e.seen(u)
+	}
 }
 
 // holdsDownlink reports whether a UE may be between two gNBs. d may be nil.

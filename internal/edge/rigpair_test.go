@@ -52,6 +52,12 @@ type term struct {
 // newPairedRig returns a rig whose two edges each have a mirror.
 func newPairedRig(t *testing.T, seed uint64) *rig {
 	r := newRig(t, federation.Access{}, nil)
+	r.pairUp(seed)
+	return r
+}
+
+// pairUp precedes the first UE.
+func (r *rig) pairUp(seed uint64) {
 	for i, s := range []*site{r.a, r.b} {
 		s.kill()
 		s.pair = &paired{site: s, unbilled: map[*phone]uint64{}}
@@ -62,7 +68,6 @@ func newPairedRig(t *testing.T, seed uint64) *rig {
 		c.connect()
 	}
 	r.wait(pairtest.Settled)
-	return r
 }
 
 // Begin implements pairtest.Loop.

@@ -53,6 +53,9 @@ const (
 	// Returned says that a target which it was lent to never took the UE: see LentTo.
 	Returned
 
+	// Awaited says that the target of a UE which an earlier process has lent did not have it yet, at some time since this one began.
+	Awaited
+
 	// Unproven says that the UE's last counts wait for its gNB to answer a request.
 	Unproven
 

@@ -122,11 +122,14 @@ func (m *refresh) Code(c *wire.Codec) {
 type refreshed struct {
 	move
 	Ceiling session.Spend // of the source's slice of the credit, in it
+	// Successor is when the source's process began, in the first that it sends after a takeover and in the answer to that. Otherwise it is zero.
+	Successor mono.Time
 }
 
 func (m *refreshed) Code(c *wire.Codec) {
 	m.move.Code(c)
 	m.Ceiling.Code(c)
+	wire.Int(c, &m.Successor)
 }
 
 // rejected says that the target has not committed, and never will.

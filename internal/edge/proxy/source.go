@@ -130,11 +130,13 @@ func (p *Proxy) Lend(now mono.Time, id UE) bool {
 }
 
 // refreshTarget follows each checkpoint. A target that never gets the last state goes on from the latest of these.
-func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) {
+func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) { p.refreshAs(0, u, checkpoint) }
+
+func (p *Proxy) refreshAs(successor mono.Time, u *ue, checkpoint []byte) {
 	if u.target != 0 && !u.frozen {
 		ceiling, _ := p.beam.Slices(u.id.index())
 		u.inCall = u.inCall || p.beam.HearsVoice(p.now, u.id.index())
-		p.send(u.target, &refresh{refreshed{u.move, ceiling}, p.forAnotherEdge(u, checkpoint)})
+		p.send(u.target, &refresh{refreshed{u.move, ceiling, successor}, p.forAnotherEdge(u, checkpoint)})
 	}
 }
 
@@ -217,6 +219,9 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 		if !u.frozen {
 			p.keepOwn(u)
 			p.beam.ConfirmSlice(p.now, u.id.index(), m.Ceiling)
+			if m.Successor == p.startedAt && m.Successor != 0 {
+				p.emit(u, Event{Kind: Awaited})
+			}
 		}
 	case *uplink:
 		u.returned = append(u.returned[:min(len(u.returned), maxKeptUplink-1)], m.Packet)
