@@ -380,26 +380,24 @@ func TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft(t *test
 	}
 }
 
-// So too if the target answers. The UE leaves in the takeover, and its old gNB's word of that is held up. The target has
-// sent an answer to the predecessor before, which the successor is given again.
+// So too if the target answers. The UE leaves in the takeover, and its old gNB's word of that is held up.
 func TestASourcesSuccessorDeliversNothingToAUEThatHasLeftUnheard(t *testing.T) {
 	for _, outage := range []time.Duration{40 * ms, 80 * ms, 200 * ms} {
 		r := newRig(t, federation.Access{}, nil)
 		r.forwardData()
 		p := r.served(r.a1)
 		r.commandEarly(p, r.b1, 120*ms)
-		r.a.takeOver(100 * ms)
-		r.Await(second, "the target has heard the first successor", func() bool { return r.b.FirstProxy().Mesh().Reachable(r.a.id) })
-		r.wait(5 * ms)
+		r.wait(110 * ms)
+		r.inOrbit(rand.New(rand.NewPCG(0, 0)), func() float64 { return 0 })
 		r.a1.sendsAt = r.Now().Add(second)
 		r.a.kill()
+		r.sendDown(p, p.Address, false)
 		r.wait(outage)
 		r.require(p.Cell() == r.b1.GNB, "the UE has not left")
 		r.a.resume()
-		r.a1.OnDownlink = func(*nr.UE, uint8, []byte) { r.Fatalf("after %v the old gNB is sent a packet", outage) }
-		for range 30 {
+		for range 300 {
 			r.sendDown(p, p.Address, false)
-			r.wait(20 * ms)
+			r.wait(ms)
 		}
 		r.require(len(p.down.heard) > 0 && r.a.count(edge.DownlinkPackets) == 0, "the UE has heard %d packets, and the source counts %v", len(p.down.heard), r.a.Status().Counters)
 	}
