@@ -68,6 +68,21 @@ func TestASessionBeginsWithAProfileThatIsNoOlderThanItsRatingVersion(t *testing.
 	}
 }
 
+// Bug 2919. Its first session is from before an upgrade was finalised.
+func TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion(t *testing.T) {
+	s := newShop()
+	s.define("plain", session.Tariff{})
+	s.change(admin.Change{Action: admin.SetPostpaid})
+	s.oldPhones = true
+	s.attach(0, firstPlane)
+	s.change(admin.Change{Action: admin.SetPlan, Plan: "plain"})
+	acknowledged := s.present(0).Profile
+	s.oldPhones = false
+	if p := s.attach(0, firstPlane).Profile; p != acknowledged {
+		t.Errorf("its profile was %+v, and is %+v", acknowledged, p)
+	}
+}
+
 // Bug 2010.
 func TestTheNextHolderOfAnIMSIAttachesUnderTheVersionThatItWasCreatedWith(t *testing.T) {
 	s := newShop()

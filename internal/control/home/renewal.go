@@ -8,6 +8,7 @@ import (
 	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/usage/balance"
 )
 
 // A plan's allowance is renewed in two steps, each of which happens once for a month however often it is tried.
@@ -157,6 +158,7 @@ func (al *allowances) monthSizeOf(plan int) uint64 {
 
 // grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
 func (al *allowances) grantMonth(sub *subscriber) {
+	endedSize := sub.monthSize
 	sub.month, sub.monthSize = al.renewals.of(int(sub.plan)).present(), al.monthSizeOf(int(sub.plan))
 	if sub.month != 0 {
 		al.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthSize})
@@ -166,7 +168,11 @@ func (al *allowances) grantMonth(sub *subscriber) {
 		return
 	}
 	parts := al.openForCredit(sub)
-	parts.BeginMonth(sub.monthSize, al.beginRating(sub))
+	now := balance.Moment{UnixMs: al.agreedUnixMs}
+	if endedSize != 0 || sub.monthSize != 0 { // or the same parts pay before and after
+		now = al.beginRating(sub)
+	}
+	parts.BeginMonth(sub.monthSize, now)
 	sub.thisMonth.Bytes = sub.monthSize // from which a debt may take it past a threshold
 	al.commit(sub, &parts)
 }
