@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
@@ -47,6 +48,20 @@ func TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory(t *testing.T) {
 			r.require(p.Pages == 0, "it is paged %d times", p.Pages)
 		}},
 	}, federation.Access{}, nil)
+}
+
+// Bug 2917. The UE answers its page, and moves before it has heard the refusal.
+func TestAUEThatLeavesBeforeItIsToldOfItsLostSessionIsSoonPagedAgain(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sleep(p)
+	r.a.kill()
+	r.reboot(r.a)
+	r.a1.connect()
+	r.Await(second, "the UE answers", func() bool { return r.a.count(edge.Fetches) == 1 })
+	p.Camp(r.b1.GNB)
+	r.Await(2*second, "the UE has registered again", func() bool { return p.Sessions == 2 })
+	r.reach(p, second)
 }
 
 // Bug 1227.

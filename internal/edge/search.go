@@ -15,8 +15,8 @@ import (
 // had time for a periodic registration.
 const (
 	firstSearchWait = 500 * time.Millisecond
-	// A UE that has answered is paged again after recheckWait, and then once more.
-	recheckWait = 16 * time.Second
+	// A UE that has answered may leave before it is told, and confirms no refusal. So it is paged again after 1, 6 and 36 s.
+	firstRecheckWait, recheckFactor, lastRecheckWait = time.Second, 6, 36 * time.Second
 	// The edge sends searchStep pages every searchEvery, to its own gNBs or to other edges.
 	searchStep  = 20
 	searchEvery = 10 * time.Millisecond
@@ -37,9 +37,20 @@ type untold struct {
 type search struct {
 	all    []*untold
 	byName map[n2.TMSI]*untold
-	due    []*untold // oldest first; those whose isDue is clear are passed over
-	pacer  timer     // runs while there are any
+	// Those that are due, oldest first. Most that have answered have been told, so they wait for the others. Any whose isDue is clear is passed over.
+	unanswered, answered []*untold
+	pacer                timer // runs while there are any
 }
+
+// queueOf returns the one in which a UE is to wait.
+func (s *search) queueOf(answered bool) *[]*untold {
+	if answered {
+		return &s.answered
+	}
+	return &s.unanswered
+}
+
+func (s *search) anyDue() bool { return len(s.unanswered)+len(s.answered) > 0 }
 
 // addUntold returns nil if there is no room.
 func (e *Edge) addUntold(name, former n2.TMSI) *untold {
@@ -94,7 +105,7 @@ func (e *Edge) endSearch(name n2.TMSI) {
 // searchAnswered follows a first message under a name, here or at another edge.
 func (e *Edge) searchAnswered(name n2.TMSI) {
 	if u := e.search.byName[name]; u != nil {
-		u.answered, u.isDue, u.wait = true, false, recheckWait
+		u.answered, u.isDue, u.wait = true, false, firstRecheckWait
 		e.awaitNextPage(u)
 	}
 }
@@ -109,19 +120,24 @@ func (e *Edge) searchAnew() {
 }
 
 func (e *Edge) awaitNextPage(u *untold) {
-	if u.wait > periodicUpdate || u.answered && u.wait > 2*recheckWait {
+	if u.wait > periodicUpdate || u.answered && u.wait > lastRecheckWait {
 		e.endSearch(u.name)
 		return
 	}
 	e.keepUntold(u)
 	e.after(&u.timer, u.wait, func() { e.makeDue(u) })
-	u.wait *= 2
+	if u.answered {
+		u.wait *= recheckFactor
+	} else {
+		u.wait *= 2
+	}
 }
 
 func (e *Edge) makeDue(u *untold) {
 	s := &e.search
 	if !u.isDue {
-		u.isDue, s.due = true, append(s.due, u)
+		due := s.queueOf(u.answered)
+		u.isDue, *due = true, append(*due, u)
 	}
 	if !s.pacer.runs() {
 		e.after(&s.pacer, searchEvery, e.stepSearch)
@@ -131,14 +147,15 @@ func (e *Edge) makeDue(u *untold) {
 func (e *Edge) stepSearch() {
 	s := &e.search
 	hasRoom := e.proxy.CanRegister(e.now) && !e.entrance.overloaded && e.Waking() < searchStep
-	for left := searchStep; hasRoom && left > 0 && len(s.due) > 0; {
-		u := s.due[0]
-		s.due[0], s.due = nil, s.due[1:]
+	for left := searchStep; hasRoom && left > 0 && s.anyDue(); {
+		due := s.queueOf(len(s.unanswered) == 0)
+		u := (*due)[0]
+		(*due)[0], *due = nil, (*due)[1:]
 		if u.isDue {
 			left -= e.pageUntold(u)
 		}
 	}
-	if len(s.due) > 0 {
+	if s.anyDue() {
 		e.after(&s.pacer, searchEvery, e.stepSearch)
 	}
 }
