@@ -1099,6 +1099,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | **Open** | None |
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](second-reading-of-the-release.md#a-ue-that-comes-back-from-a-dead-target-3020) | **Open** | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3060 | [A source's successor held the downlink of a commanded UE that only listened for 500 ms](a-quick-takeover.md#a-ue-that-only-listens-3060) | Fixed: the target's answer ends the doubt | `TestAUEThatOnlyListensHasItsCallSoonAfterItsSourcesTakeover` |
+| 3020 | [A UE that came back from a dead target had no downlink until it spoke](probing-a-ue-after-a-cancel.md) | Fixed: the source probes it | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
 | 3040 | [A target that was behind released an inactive UE ahead of its forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | Fixed: the release waits for them | `TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket` |
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |

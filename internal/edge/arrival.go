@@ -149,7 +149,8 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	e.stop(&c.timer)
 	e.endInflowIn(c, forwardedWithin)
 	u.security.hopped()
-	if u.departure != nil {
+	local := u.departure != nil
+	if local {
 		e.counters[HandoversWithin]++
 		u.departure = nil
 		e.finish(u)
@@ -159,6 +160,9 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 		e.commit(u) // N2 has taken every event first, so the handover is not off
 	}
 	e.connect(u, c)
+	if !local {
+		e.leaveProbeCounts(u)
+	}
 	e.keepCall(u)
 	e.hurryFor(u)
 	e.stay(u)

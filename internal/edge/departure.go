@@ -208,9 +208,13 @@ func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {
 	return true
 }
 
-// lend lets a departure's target use the UE. This edge seals nothing more under its key, unless the target gives it back.
+// lend lets a departure's target use the UE. This edge seals only probes under its key, unless the target gives it back.
 // It reports false if the departure is about to fail.
 func (e *Edge) lend(u *ue) bool {
+	if u.lentTo == 0 {
+		u.security.probes = 0
+		e.touch(u)
+	}
 	lent := e.proxy.Lend(e.now, u.phone)
 	u.lentTo = e.proxy.LentTo(u.phone)
 	return lent

@@ -14,7 +14,7 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// Only one edge at a time seals under a UE's NAS key, so no NAS COUNT is used twice. An edge whose copy of the context may not be the
+// Only one edge at a time seals under a UE's NAS key, but for probe.go, so no NAS COUNT is used twice. An edge whose copy of the context may not be the
 // latest only opens messages with it. That is a dormant record of an edge that does not answer, or a UE of its own that it has lent to one.
 // When no other edge has the UE, it is rescued from such a copy, with a new epoch and a new key. spec/contexts.pml is the model.
 //

@@ -83,6 +83,7 @@ func (e *Edge) resumeHandover(u *ue, r *handoverRecord) {
 	case d == nil:
 		if u.lentTo != 0 {
 			u.cameFrom, u.hereSince = u.lentTo, e.now
+			e.probe(u)
 		}
 	case d.commanded && d.idle:
 		e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })

@@ -22,7 +22,9 @@ type security struct {
 	nea, nia uint8
 	uplink   uint32 // the least NAS COUNT that has not been taken
 	downlink uint32 // the next to be sent
-	hop      n2.NextHop
+	// skipped is how many counts have been left out since the last that was sent, and probes how many have been used in a loan: see probe.go.
+	skipped, probes uint8
+	hop             n2.NextHop
 	// hopsAhead is how far hop is beyond the last NH that the UE has used. hopsAheadOfXn is what that would be after an Xn
 	// handover, in which the UE uses any NH that its gNB was given at a path switch.
 	hopsAhead, hopsAheadOfXn uint8
@@ -47,6 +49,8 @@ func (s *security) Code(c *wire.Codec) {
 	wire.Int(c, &s.nia)
 	wire.Int(c, &s.uplink)
 	wire.Int(c, &s.downlink)
+	wire.Int(c, &s.skipped)
+	wire.Int(c, &s.probes)
 	c.Fixed(s.hop.NH[:])
 	wire.Int(c, &s.hop.NCC)
 	wire.Int(c, &s.hopsAhead)
@@ -146,7 +150,7 @@ func (s *security) seal(header nas.SecHdrType, plain []byte) (pdu []byte, err er
 		}
 	}
 	pdu = append([]byte{byte(nas.Epd5GSMobilityMgmtMsg), byte(header), 0, 0, 0, 0, byte(s.downlink)}, plain...)
-	s.downlink++
+	s.downlink, s.skipped = s.downlink+1, 0
 	mac, err := keys.NASMacCalculate(nas.DirectionDownlink, pdu[protectedHeaderLen-1:])
 	copy(pdu[2:6], mac)
 	return pdu, err

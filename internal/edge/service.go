@@ -196,6 +196,7 @@ func (e *Edge) admission(u *ue) n2.Admission {
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
 	defer e.smsf.tendSMS(u)
+	e.probe(u)
 	if u.gone || !u.registered || u.conn == nil || u.inHandover() || !u.maySeal() {
 		return
 	}
@@ -215,7 +216,7 @@ func (e *Edge) resume(u *ue) {
 		e.smf.releaseSession(u, n, 0, cause)
 	case e.activateWaiting(u):
 	case u.tmsi != u.formerTMSI:
-		command := &nas.CfgUpdateCmd{CfgUpdateInd: &ie.CfgUpdateInd{ACK: true}, GUTI5G: e.network.guti(u.tmsi)}
+		command := e.nameCommand(u)
 		e.begin(u, renaming, func() { e.say(u, command) }, func() {})
 	default:
 		e.modifyIfDue(u)

@@ -76,7 +76,7 @@ func (p *Proxy) Heard(now mono.Time, id UE) {
 }
 
 func (p *Proxy) heard(u *ue) {
-	if u.inDoubt() && !u.frozen && p.now.Sub(u.thawedAt) >= uplinkProves {
+	if u.inDoubt() && !u.frozen && p.now.Sub(u.thawedAt) >= UplinkProves {
 		p.returned(u, slices.DeleteFunc(u.lent, func(a attempt) bool { return a != u.attempt }))
 	}
 }

@@ -27,9 +27,10 @@ const (
 	// quietLastStatePatience is that for a UE in no call. Its last state queues behind other messages, and without it the UE's next packet is lost.
 	quietLastStatePatience = 800 * time.Millisecond
 	// doubtFor is how long a source that has thawed seeks no new epoch, unless it learns sooner that the UE is still there.
-	// It outlasts stagedPatience. Uplink shows that the UE is, once it is too late to have been sent before the UE left.
-	doubtFor     = 2 * stagedPatience
-	uplinkProves = 50 * time.Millisecond
+	// It outlasts stagedPatience.
+	doubtFor = 2 * stagedPatience
+	// UplinkProves is how long after a cancel uplink shows that the UE is there, since it cannot have been sent before the UE left.
+	UplinkProves = 50 * time.Millisecond
 	// lingerFor is how long the two edges of a handover pass on what still comes.
 	lingerFor = 2 * time.Second
 	// stragglersFor is how long after a UE has left its downlink may still come to the source, until its anchor has turned.
