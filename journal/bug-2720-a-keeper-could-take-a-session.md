@@ -24,4 +24,6 @@ The key and a *claim* are both derived from the epoch's secret. The keeper has t
 ## Which edges are waited for (2721)
 
 Below level 6 a fetch gave up on any silent edge, since one of 0.7.0 reads no question. The mesh does not know a peer's release. But only replaced edges have lanes, so any message for a lane shows one, and keepers' copies pass between all pairs of edges.
-An edge that has sent the asker nothing since that started, and that no keeper names, is still taken for an old one. A greeting between all edges would close that, and would be code only for the hours of an upgrade.
+An edge that has sent the asker nothing since that started, and that no keeper names, was still taken for an old one. A greeting between all edges would have closed that, and would be code only for the hours of an upgrade.
+
+No greeting is needed. An edge already tells a sender that it is busy when it takes a message late. It now also does so when a question comes behind others that are late, so the asker hears from it by its second round. And an edge of 0.7.0 is silent but within reach, so one that is out of reach is given the 6 s of a stall, whatever its release.

@@ -1056,7 +1056,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
 | 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
 | 2720 | [A keeper could take a session](bug-2720-a-keeper-could-take-a-session.md) | Fixed | `TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM`, `TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer` |
-| 2721 | [Below level 6 a fetch gave up on a replaced edge that was only behind](bug-2720-a-keeper-could-take-a-session.md#which-edges-are-waited-for-2721) | **Open**, but only for an edge that has never been heard or named | `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind` |
+| 2721 | [Below level 6 a fetch gave up on a replaced edge that was only behind](bug-2720-a-keeper-could-take-a-session.md#which-edges-are-waited-for-2721) | Fixed: such an edge says that it is busy | `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind`, `TestBeforeAnUpgradeIsFinalisedAUEWaitsForAnEdgeThatHasStalled` |
 | 2760 | [A replica that had restarted admitted all the calls that its siblings refused](bug-095-overload.md#why-level-6-dropped-more-than-070) | Fixed | `TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget`, `TestInAShortageACallThatChangesReplicasTakesItsAgeAlong` |
 | 2761 | In the simulation, a takeover while a replica was out of reach put a drop of 340 ms in the history of a call whose far end sent nothing. The successor had searched for so long, but its uplink was silent for 76 ms. | **Open**, not traced further | None |
 | 2870 | A takeover just as the core's leader was paused put a drop in the history of every call. That leader dated the successor's first beat by its own waking. | Fixed: it first waits 300 ms for fresh beats. To wait always was tried, and blamed calls that had come meanwhile. | `TestAnEdgesStopIsNotMadeLongerByItsLeadersPause` |

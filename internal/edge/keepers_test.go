@@ -135,6 +135,9 @@ func TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM(t *testing.T) {
 func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind(t *testing.T) {
 	for name, known := range map[string]func(wideRig, *site){
 		"its keeper names that edge": func(wideRig, *site) {},
+		"it has no copy, and that edge has never spoken": func(r wideRig, _ *site) {
+			r.a.do(func() { r.a.DropCopyOfFirst(r.Now()) })
+		},
 		"it has no copy, and that edge has spoken before": func(r wideRig, at *site) {
 			r.a.do(func() {
 				r.a.DropCopyOfFirst(r.Now())
@@ -161,6 +164,23 @@ func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind(t *testi
 			r.ping(p)
 		})
 	}
+}
+
+// Bug 2721. An edge of the last release is silent too, but within reach.
+func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAnEdgeThatHasStalled(t *testing.T) {
+	file := wideFile()
+	file.Level = level.V5
+	r := newWideRigOf(t, file)
+	p := r.sleepers(1, 7)[0]
+	r.a.do(func() { r.a.DropCopyOfFirst(r.Now()) })
+	r.wait(100 * ms)
+	r.cutOff(r.a.id)
+	p.Camp(r.under(false).GNB)
+	r.sendUp(p, false)
+	r.wait(4 * second)
+	r.Drop = nil
+	r.Await(5*second, "the UE is served", p.Serving)
+	r.requireUnbroken(p)
 }
 
 func TestAStrangerIsFoundWithNoWordToMostEdges(t *testing.T) {

@@ -160,7 +160,9 @@ func (e *Edge) endRound(f *fetch) {
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
 	mayAnswer := func(edge session.NodeID) bool { return edge == f.copyOf || e.proxy.Mesh().ReadsQuestions(edge) }
-	mayBeStalled := func(edge session.NodeID) bool { return mayAnswer(edge) && e.mayBeStalled(edge) }
+	mayBeStalled := func(edge session.NodeID) bool {
+		return (mayAnswer(edge) || !slices.Contains(behind, edge)) && e.mayBeStalled(edge)
+	}
 	f.slow = f.slow || slices.ContainsFunc(behind, mayAnswer)
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)

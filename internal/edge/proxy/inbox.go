@@ -64,6 +64,9 @@ func (p *Proxy) post(from session.NodeID, message []byte) {
 	*queue = append(*queue, letter{from, p.now, in.posted, message})
 	in.bytes += len(message)
 	p.readInbox()
+	if queue == &in.said && len(in.said) > 0 && p.now.Sub(in.said[0].cameAt) >= busyAfter { // so it is known to read questions, however late
+		p.sayBusy(from)
+	}
 }
 
 // Yield says whether the turn that is ending has time only for what cannot wait. If so, Flush leaves the messages of other edges
