@@ -18,10 +18,10 @@ It had been thought that the phone must say that it has no other cover, in three
 
 **Cost.** The call comes by a surrender and a resumption, at the end of its window. In 16 plays, half of them with a retune, none was silent for 300 ms.
 
-**What is left.** A retiring shard that is already empty takes nobody, and a draining core takes no attach. The audit's cells therefore still turn back from a retiring core.
+**What that left.** A retiring shard that was already empty took nobody: see below. A draining core takes no attach, and the audit's cells still turn back from a retiring core.
 
 **Tests.** `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, in which the call was silent for 2.1 s before, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt`, and `TestADrainingCoreTakesACallThatHasNoOtherCover`.
-`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8. `TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover` is expected to fail.
+`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8.
 
 ## Standard UEs
 
@@ -30,3 +30,11 @@ A gNB does not say whether a UE has other cover. So a draining core refuses a UE
 **Cost.** A gNB that has a choice, and only ever tries its best cell, gets its UE in too. The drain then waits for that UE.
 
 **Test.** `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`, in which the call is never silent for 300 ms. Without the fix its UE is not "served by core 4".
+
+## An empty core
+
+A shard could not tell how near its removal was, so it shut as soon as it was empty. That could be long before: while another shard of its core drained, while a ground core's subscribers moved, or after `baton apply` had been interrupted.
+
+`baton apply` now says so. Once every retiring core is empty and all has moved, it sends a *last* drain, and waits again for the shards to stay empty for 4 s. Only that drain brings the old rule into force. So a phone that arrives before it holds up the removal, as one that had stayed would. Below level 6 every drain counts as the last, so old logs and snapshots mean what they did.
+
+`TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover` now passes. `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` demands what it did, after a last drain.

@@ -465,7 +465,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | Fixed | `TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog` |
 | 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | **Open** | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
-| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** for an empty retiring core | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
+| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | Fixed | `TestADrainingCoreTakesACallThatHasNoOtherCover`, `TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover` |
 | 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | See its later row | |
 | 835 | [Under load, removing a ground core may never end](bug-835-removal-never-ends-under-load.md) | Fixed | `TestARemovalWaitsForNoEntryToTheFirstShard` |
 | 850 | [`baton status` gave no reason for a stopped shard](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |

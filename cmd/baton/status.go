@@ -164,7 +164,7 @@ func drainCommand() *cobra.Command {
 			return fmt.Errorf("no core is named %q", args[0])
 		}
 		if *off {
-			if err := c.Drain(cmd.Context(), core.ID, false); err != nil {
+			if err := c.Drain(cmd.Context(), core.ID, model.Drain{}); err != nil {
 				return err
 			}
 			return say(cmd, "%s takes phones again.", core.Name)

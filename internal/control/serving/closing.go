@@ -3,6 +3,7 @@ package serving
 import (
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/protocol/radio"
 )
 
@@ -11,14 +12,20 @@ import (
 // closingGrants is how many grants a closed shard asks for in one step of its sweep: 2,000 a second, which is less than a storm.
 const closingGrants = 100
 
+// Drain applies an admin.Drain. Only the end of a drain takes back that it is the last. Below level 6 every drain may be.
+func (s *State) Drain(on, last bool) {
+	s.Draining, s.lastDrain = on, on && (s.lastDrain || last || !s.level.Has(level.V6))
+}
+
 // Refuses reports whether the shard takes no more sessions.
 func (s *State) Refuses() bool { return s.Draining || s.Closed }
 
 // Shelters reports whether a shard that Refuses still resumes a phone that has lost its core. Its beacons go on sending
-// phones to any other. One whose core is being retired does so only until it is empty, since it may be removed from then on.
+// phones to any other. One whose core is about to be removed does so only until it is empty, since it may go from then on.
 func (s *State) Shelters(now mono.Time, t *federation.Topology, census *Census) bool {
 	census.refresh(now, s)
-	return !s.Closed && (!t.Core(s.self.Core()).Retire || census.serving > 0)
+	isGoing := s.lastDrain && t.Core(s.self.Core()).Retire
+	return !s.Closed && (!isGoing || census.serving > 0)
 }
 
 // handToSibling takes one step with a session of a closed shard. It pages the phone too, so that one which has gone is parked.

@@ -55,8 +55,9 @@ type Edge interface {
 
 // State is a serving shard's replicated state.
 type State struct {
-	Draining bool
-	Closed   bool // by the layout: see closing.go
+	Draining  bool
+	Closed    bool // by the layout: see closing.go
+	lastDrain bool // see admin.Drain
 
 	self    session.NodeID
 	streams *stream.Set
@@ -211,6 +212,9 @@ func (s *State) Code(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		s.serials.code(c)
+		c.Bool(&s.lastDrain)
+	} else if c.Reading() {
+		s.lastDrain = s.Draining
 	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)

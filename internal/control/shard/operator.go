@@ -358,7 +358,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.Publish:
 		err = m.publish(r.Document)
 	case *admin.Drain:
-		m.serving.Draining = r.On
+		m.serving.Drain(r.On, r.Last)
 	default:
 		err = fmt.Errorf("%T is not a request", change)
 	}

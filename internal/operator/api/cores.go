@@ -77,7 +77,7 @@ func (s *server) coreRoutes() {
 	route(s, changes, http.MethodPut, "/v1/cores/{core}/drain", "drain", "Make a core send its phones away and take no more, or end that",
 		func(ctx context.Context, in *coreBody[model.Drain]) (*nothing, error) {
 			audit(ctx, in.Body)
-			return nil, s.tellCore(ctx, in.Core, admin.Drain{On: in.Body.On})
+			return nil, s.tellCore(ctx, in.Core, admin.Drain(in.Body))
 		})
 }
 

@@ -11,6 +11,7 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
@@ -255,7 +256,7 @@ func (r *Reshaper) brief(ctx context.Context, core session.CoreID, first *admin.
 		return fmt.Errorf("%s does not answer", t.ShardName(core.Shard(0)))
 	}
 	if first.Draining {
-		if err := r.Client.Drain(ctx, core, true); err != nil {
+		if err := r.Client.Drain(ctx, core, model.Drain{On: true}); err != nil {
 			return err
 		}
 	}

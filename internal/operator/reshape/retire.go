@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
@@ -29,7 +30,7 @@ func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]sessi
 		return behind, nil
 	}
 	before := r.topology().Revision
-	steps := []step{r.openLayout, r.removeAbandoned, together(r.awaitClosed, r.drainCores, r.move), r.removeClosed, r.removePlanes, r.removeGrounds}
+	steps := []step{r.openLayout, r.removeAbandoned, together(r.awaitClosed, r.drainCores, r.move), r.shutCores, r.removeClosed, r.removePlanes, r.removeGrounds}
 	for _, take := range steps {
 		if err := take(ctx); err != nil {
 			return nil, err
@@ -70,15 +71,25 @@ func flying(t *federation.Topology, shards []session.ShardID) []session.ShardID 
 // drains reports whether a core is to be retired, and still has nodes.
 func drains(c federation.Core) bool { return c.Retire && len(c.ShardIDs()) > 0 }
 
-// drainCores drains the cores that the file asks to have retired.
+func (r *Reshaper) coresToDrain() []federation.Core {
+	return slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) })
+}
+
+// drainCores drains the cores that the file asks to have retired. They still take a phone that has no other cover.
 func (r *Reshaper) drainCores(ctx context.Context) error {
-	draining := slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) })
+	draining := r.coresToDrain()
 	for _, core := range draining {
 		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return checkNoArrivals(ctx, r.Client, core) }); err != nil {
 			return err
 		}
 	}
-	return drain(ctx, r.Client, draining, r.Machine.Patience, r.quietFor(shardsIn(draining)), r.Say)
+	return drain(ctx, r.Client, draining, model.Drain{On: true}, r.Machine.Patience, 0, r.Say)
+}
+
+// shutCores has them stay empty, once nothing else holds up their removal.
+func (r *Reshaper) shutCores(ctx context.Context) error {
+	going, last := r.coresToDrain(), model.Drain{On: true, Last: r.topology().AtLevel(level.V6)}
+	return drain(ctx, r.Client, going, last, r.Machine.Patience, r.quietFor(shardsIn(going)), r.Say)
 }
 
 // planPatience is how long a core has to show its coverage plan. One that is silent could hand nobody over.
@@ -145,16 +156,16 @@ func (r *Reshaper) remove(ctx context.Context, without federation.File) error {
 
 // Drain has a core hand its sessions over and take no more, and waits for that. For a plane it also waits until its usage has reached the homes.
 func Drain(ctx context.Context, c *client.Client, core *federation.Core, patience time.Duration, say func(string, ...any)) error {
-	return drain(ctx, c, []federation.Core{*core}, patience, 0, say)
+	return drain(ctx, c, []federation.Core{*core}, model.Drain{On: true}, patience, 0, say)
 }
 
 // drain closes all the cores before it waits for any, so that none hands its sessions to another.
-func drain(ctx context.Context, c *client.Client, cores []federation.Core, patience, quiet time.Duration, say func(string, ...any)) error {
+func drain(ctx context.Context, c *client.Client, cores []federation.Core, how model.Drain, patience, quiet time.Duration, say func(string, ...any)) error {
 	if len(cores) == 0 {
 		return nil
 	}
 	for _, core := range cores {
-		if err := c.Drain(ctx, core.ID, true); err != nil {
+		if err := c.Drain(ctx, core.ID, how); err != nil {
 			return err
 		}
 	}

@@ -2,11 +2,14 @@ package reshape
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
@@ -28,8 +31,12 @@ func smallFile(t *testing.T) federation.File {
 
 // clientAnswered returns a client of a federation whose first node gives every request one answer.
 func clientAnswered(t *testing.T, f federation.File, answer any) *client.Client {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if err := json.NewEncoder(w).Encode(answer); err != nil {
+	return clientServed(t, f, func(*http.Request) any { return answer })
+}
+
+func clientServed(t *testing.T, f federation.File, answer func(*http.Request) any) *client.Client {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if err := json.NewEncoder(w).Encode(answer(request)); err != nil {
 			t.Error(err)
 		}
 	}))
@@ -95,5 +102,27 @@ func TestACoreIsNotDrainedWhilePhonesAreToMoveToIt(t *testing.T) {
 	r := &Reshaper{Client: c, Machine: &deploy.Machine{}, Say: t.Logf}
 	if err := r.drainCores(t.Context()); !strings.Contains(fmt.Sprint(err), "baton moves withdraw ground-1 --to plane-1") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Bug 822. An empty core takes phones until it is told that it is going.
+func TestOnlyTheDrainBeforeACoresRemovalIsItsLast(t *testing.T) {
+	f := smallFile(t)
+	empty := model.Status{Shards: []model.ShardStatus{{Core: "ground-1", Leader: &admin.NodeStatus{Node: f.Cores[0].ID.Shard(0).Node(0)}}}}
+	var sent []model.Drain
+	c := clientServed(t, f, func(request *http.Request) any {
+		var drain model.Drain
+		if json.NewDecoder(request.Body).Decode(&drain) == nil {
+			sent = append(sent, drain)
+		}
+		return empty
+	})
+	c.Topology().CoreNamed("ground-1").Retire = true
+	r := &Reshaper{Client: c, Machine: &deploy.Machine{Patience: time.Minute}, Say: t.Logf}
+	if err := errors.Join(r.drainCores(t.Context()), r.shutCores(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if want := []model.Drain{{On: true}, {On: true, Last: true}}; !slices.Equal(sent, want) {
+		t.Errorf("it was sent %+v", sent)
 	}
 }

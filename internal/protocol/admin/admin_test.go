@@ -38,7 +38,7 @@ func TestChangesKeepTheirStoredForm(t *testing.T) {
 		"0801020203070801040000": Part{Number: 1, Places: []int{2, 5}, Ballot: Ballot{7, 8}, Refusals: []Outcome{NoSubscriber}},
 		"0c07080109":             Claim{Ballot{7, 8}, []Claimed{9}},
 		"0b07":                   Open{7},
-		"0601":                   Drain{true},
+		"0601":                   Drain{On: true},
 	} {
 		stored := Changes.Append(nil, AsChange(request))
 		if hex.EncodeToString(stored) != want || !reflect.DeepEqual(Changes.Decode(stored), AsChange(request)) {

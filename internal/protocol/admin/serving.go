@@ -16,7 +16,11 @@ import (
 type Announce struct{ Moves []session.Move }
 
 // Drain makes a serving shard send its phones away and take no more, or ends that.
-type Drain struct{ On bool }
+type Drain struct {
+	On bool
+	// Last says that its core is about to be removed. Once the shard is empty it refuses even a phone that has no other cover.
+	Last bool
+}
 
 // Inspect asks a serving shard about a session.
 type Inspect struct{ Session session.ID }

@@ -151,7 +151,13 @@ func (r *NewVector) Code(c *wire.Codec) {
 func (r *Announce) Code(c *wire.Codec) { wire.List(c, &r.Moves, (*session.Move).Code) }
 
 // Code implements wire.Coder.
-func (r *Drain) Code(c *wire.Codec) { c.Bool(&r.On) }
+func (r *Drain) Code(c *wire.Codec) {
+	if c.Since(6) {
+		c.Flags(&r.On, &r.Last)
+	} else {
+		c.Bool(&r.On)
+	}
+}
 
 // Code implements wire.Coder.
 func (a *Results) Code(c *wire.Codec) {

@@ -63,7 +63,8 @@ func TestARetiringCoreTakesNoPhoneOnceItIsEmpty(t *testing.T) {
 		wish := s.topology.Clone()
 		wish.Cores[planeB-1].Retire = true
 		s.publish(wish)
-		s.tellCore(planeB, admin.Drain{On: true})
+		s.tellCore(planeB, admin.Drain{On: true, Last: true})
+		s.tellCore(planeB, admin.Drain{On: true}) // which does not take that back
 		s.run(5 * second)
 		s.setCover(early, cover{planeB, never})
 		s.servedBy(early, planeB, 5*second)
@@ -96,18 +97,16 @@ func TestADrainingCoreTakesAStandardUEThatHasNoOtherCover(t *testing.T) {
 	}
 }
 
+// Bug 822.
 func TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover(t *testing.T) {
-	showViolation(t, 822, "unserved", withAndWithout(t, usual(), func(s scene, retiring bool) {
+	stage(t, "until its last drain", 2, usual(), func(s scene) {
 		a := s.attached(planeA)
 		wish := s.topology.Clone()
-		wish.Cores[planeB-1].Retire = retiring
+		wish.Cores[planeB-1].Retire = true
 		s.publish(wish)
 		s.tellCore(planeB, admin.Drain{On: true})
 		s.run(5 * second)
 		s.setCover(a, cover{planeB, never})
-		s.run(5 * second)
-		if !a.handset.served {
-			s.fail("unserved", "it is not served 5 s after its move")
-		}
-	}))
+		s.servedBy(a, planeB, 5*second)
+	})
 }

@@ -236,6 +236,6 @@ func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []sess
 }
 
 // Drain makes a core send its phones away and take no more, or ends that.
-func (c *Client) Drain(ctx context.Context, core session.CoreID, on bool) error {
-	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", c.Topology().FirstShard(core), model.Drain{On: on}, nil})
+func (c *Client) Drain(ctx context.Context, core session.CoreID, how model.Drain) error {
+	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", c.Topology().FirstShard(core), how, nil})
 }

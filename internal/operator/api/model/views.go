@@ -145,7 +145,8 @@ type Moves struct {
 
 // Drain turns a core's draining on or off.
 type Drain struct {
-	On bool `json:"on"`
+	On   bool `json:"on"`
+	Last bool `json:"last,omitempty" doc:"The core is about to be removed. Once empty, it refuses even a phone that has no other cover"`
 }
 
 // Status is every shard's own word on itself.
