@@ -59,3 +59,12 @@ So once every core has reckoned, the home could hold only what such receivers ma
 A replica keeps that knowledge only in memory for a second or two, so the absence of its word proves nothing. The attempt trades a delay for a wrong answer. `TestWhatASilentReceiverHasTakenIsNotSpentAgain` has the last two rows, and stays.
 
 A sound fix needs the receiver's own word. The rescuer could close the flows of its checkpoint, but that lacks any that began in the cut, and nobody could tell the home that the list is whole but an old edge that lives. That was only reasoned.
+
+## Other ways, none of them built
+
+| option | what stands against it |
+|---|---|
+| A cut-off core counts only what it can send | It sends to an anchor that it does not hear, since a cut may be one way. So it never knows that a packet went nowhere. |
+| The patch above, but only if every core says that no replica has restarted | The word about silent receivers was made to date a record, and bounds nothing. A tab keeps eight, takes the greater of two legs' figures, and drops one at any later receipt. Each of those would be an overdraft. |
+| The sender's anchor says how much it has passed on | It would have to count each session's packets, and to vouch for its own memory. It would not cover a loss beyond it. |
+| The old core's figure names its one receiver, and the rescuer closes that flow | This is sound, and needs no living old edge. It takes a new kind of count, and changes in the meter, the tab and the phone. It leaves flows that began in the cut, several receivers, and sessions that have ended. The audit's case was one of the last. |

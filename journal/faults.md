@@ -1103,5 +1103,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
 | 3040 | [A target that was behind released an inactive UE ahead of its forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | Fixed: the release waits for them | `TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket` |
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
-| 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed; the schedule has not been run since | None |
-| 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
+| 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
+| 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |

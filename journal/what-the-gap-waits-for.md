@@ -57,7 +57,19 @@ So a longer lead is no cure, and was not kept. During seed 8101 the host withhel
 | An edge's collections | Up to 30 | A target collects every 0.8 s in a storm, and marks for 8 to 32 ms. In three of four quiet runs, several of the worst nine gaps fell within 0.1 s of one. To put them off for the calls' 3 s would take hundreds of MB more. |
 | The cut itself | 15, and jitter | Every call at that plane falls back on its second leg, and that counts for each that moves within a second. It is the commonest silence at another time. |
 
-**Conditional handovers (2548) cannot use this timing,** since each UE picks its own moment to leave. In one storm of 300 UEs in the rig, a call to the data network had up to 36 ms. Calls between two UEs had up to 70, when one end left within about 50 ms of the other. In the worst, two frames came late or never, which was not traced.
+**Conditional handovers (2548) cannot use this timing,** since each UE picks its own moment to leave. In one storm of 300 UEs in the rig, a call to the data network had up to 36 ms. Calls between two UEs had up to 70, when one end left within about 50 ms of the other. In the worst, two frames seemed to come late or never.
+
+They come late. In that rig, 128 calls had their second end leave 0 to 112 ms after the first, or 600, for each pair of targets, with and without the cut. No frame was lost. The second end hears two silences that meet. The first end's uplink reaches it again 58 ms after that has left, or 92 by the ground under the cut. If it leaves just before then, it misses that frame, and waits out its own move too.
+
+| the second end leaves after | its gap in ms, with both ends to a plane | with both to the ground, under the cut |
+|---|---|---|
+| 0 ms | 22 | 34 |
+| 32 ms | 52 | 59 |
+| 48 ms | 66 | 78 |
+| 80 ms | 39 | 108 |
+| 600 ms | 35 | 62 |
+
+Nearly all of both silences is retunes, air and links, and an edge cannot choose when either end leaves. The lab's storm was not traced, but its 84 to 87 ms lie within this range.
 
 **Not built: the target core sends voice to its edge before the commit.** That would lower the downlink's floor from 16 ms, which forwarding over the crosslink sets, to 11. But the median call waits 5 ms for its phase anyway, so by calculation the median stays at 16. A core would also send before it owned the session.
 
