@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a command, and takes a share of the time from the edges that it starts, as a crowded hypervisor would.
 
-    bench/thief.py --share 0.35 --pause 20-100 [--after 15] [--match edge] -- bench/digest.py scenarios/standard-storm.yaml
+    bench/thief.py --share 0.35 --pause 20-100 [--after 15] [--match edge] [--only REGEXP] -- bench/digest.py scenarios/standard-storm.yaml
 
 Each edge process is stopped by itself, again and again, for a time drawn from --pause, in milliseconds.
 """
@@ -9,6 +9,7 @@ Each edge process is stopped by itself, again and again, for a time drawn from -
 import argparse
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -27,11 +28,11 @@ def descendants(pid: int) -> list[int]:
     return [each for child in children for each in (child, *descendants(child))]
 
 
-def subcommand(pid: int) -> str:
+def arguments(pid: int) -> list[str]:
     try:
-        return (Path(f"/proc/{pid}/cmdline").read_text().split("\0") + [""])[1]
+        return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:] or [""]
     except OSError:
-        return ""
+        return [""]
 
 
 def rob(pid: int, share: float, least_ms: float, most_ms: float) -> None:
@@ -53,6 +54,7 @@ def main() -> int:
     p.add_argument("--pause", default="5-25")
     p.add_argument("--after", type=float, default=0, help="seconds from the start")
     p.add_argument("--match", default="edge", help="the subcommands of the processes to stop, with commas")
+    p.add_argument("--only", default="", help="a pattern that their arguments must have, such as a node's name")
     p.add_argument("command", nargs="+")
     a = p.parse_args()
     least_ms, most_ms = map(float, a.pause.split("-"))
@@ -60,7 +62,8 @@ def main() -> int:
     time.sleep(a.after)
     while child.poll() is None:
         for pid in set(descendants(child.pid)) - robbed:
-            if a.share > 0 and subcommand(pid) in a.match.split(","):
+            words = arguments(pid)
+            if a.share > 0 and words[0] in a.match.split(",") and re.search(a.only, " ".join(words)):
                 robbed.add(pid)
                 threading.Thread(target=rob, args=(pid, a.share, least_ms, most_ms), daemon=True).start()
         time.sleep(0.5)

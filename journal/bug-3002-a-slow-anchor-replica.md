@@ -20,4 +20,4 @@ A queue at one replica is not meant to count. But once two had shared one for a 
 | Stop thinning as soon as the queue is alone | Not tried. Bug 1321 needed the thinning to go on. |
 | Never refuse a call that was handed over | Not tried. That is how a storm overfills a link that really is thin, and the older calls would pay. |
 
-**It is only a part (3003).** The first row may be of this kind. In the other two, several ways had queues for most of the trial, some of them to sound replicas, and the rule still takes that for a thin link. Why those had queues is not traced. None of this was replayed with real processes.
+**It is only a part (3003).** The first row may be of this kind. In the other two, several ways had queues for most of the trial, some of them to sound replicas, and the rule still takes that for a thin link. Why those had queues is not traced. None of this was replayed with real processes. [Slow machines](slow-machines.md) has the replay in the simulation, and the fix.

@@ -1095,8 +1095,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |
 | 3001 | A home whose log was slow logged each repeat of an edge's request for a secret | Fixed: a repeat is dropped until the first is applied. Its share of peak 3's backlog is not measured. | `TestASlowHomeLogsAnEdgesRequestForASecretOnce` |
 | 3002 | [A queue that was left at one replica ended calls, and limited its link](bug-3002-a-slow-anchor-replica.md) | Fixed | `TestAQueueThatWasSharedOnlyForAMomentEndsNoCall` |
-| 3003 | [Queues at two slow nodes pass for a thin link](bug-3002-a-slow-anchor-replica.md) | **Open** | None |
-| 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | **Open** | None |
+| 3003 | [Queues at two slow nodes pass for a thin link](bug-3002-a-slow-anchor-replica.md) | [Fixed](slow-machines.md) | `TestSlowMachinesEndAndRefuseNoCallInAStorm` |
+| 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | [Fixed](slow-machines.md): it hands over | `TestAHomesLeadershipLeavesASlowMachineAndNoCallHearsIt` |
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](second-reading-of-the-release.md#a-ue-that-comes-back-from-a-dead-target-3020) | **Open** | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3060 | [A source's successor held the downlink of a commanded UE that only listened for 500 ms](a-quick-takeover.md#a-ue-that-only-listens-3060) | Fixed: the target's answer ends the doubt | `TestAUEThatOnlyListensHasItsCallSoonAfterItsSourcesTakeover` |
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](probing-a-ue-after-a-cancel.md) | Fixed: the source probes it | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |

@@ -128,6 +128,8 @@ type Config struct {
 	KnownNew bool
 	// Rand must not yield the same bytes in two lives of a replica.
 	Rand io.Reader
+	// Steal returns how much of its time a replica's machine loses, as far as is known. It may be nil.
+	Steal func(index int) mono.Steal
 	// Log may be nil.
 	Log *slog.Logger
 	// LogBytes is the least size of log that causes a snapshot, and the most that is

@@ -56,6 +56,8 @@ type follower struct {
 	shadowed   bool
 	// steadySince is since when it has kept up at every heartbeat, or zero.
 	steadySince mono.Time
+	// sounderSince is since when its machine has also been plainly sounder than the leader's, or zero.
+	sounderSince mono.Time
 	// permits cover every lease that the follower may hold, oldest first.
 	permits []permit
 }

@@ -64,7 +64,7 @@ func (n *node) boot(firstStart bool) {
 	n.count, n.sum, n.pausedUntil, n.syncing, n.wakeAt = 0, 0, 0, false, -1
 	cfg := replica.Config{
 		Index: n.index, Count: len(n.w.nodes), Incarnation: n.incarnation, FirstStart: firstStart, AcceptLoss: n.acceptLoss,
-		Rand: n.w.source, LogBytes: n.w.logBytes,
+		Rand: n.w.source, LogBytes: n.w.logBytes, Steal: func(i int) mono.Steal { return n.w.steal[i] },
 	}
 	var err error
 	if n.replica, err = replica.New(n.clock(), cfg, n.disk.Saved(), n, n, n); err != nil {

@@ -62,6 +62,7 @@ type counts struct {
 	campaigns, leaderChanges, transfers, gaveWay      uint64
 	snapshotsTaken, snapshotsSent, snapshotsInstalled uint64
 	voterChanges, vouchedFor, orphansCommitted        uint64
+	slowLeaders                                       uint64
 }
 
 // New starts a replica, as a suspect, from what its disk held. It restores m
@@ -305,6 +306,7 @@ func (r *Replica) Counters(m map[string]uint64) {
 	m["replica_leader_changes"] += r.counts.leaderChanges
 	m["replica_leadership_transfers"] += r.counts.transfers
 	m["replica_leadership_given_up"] += r.counts.gaveWay
+	m["replica_slow_leader_transfers"] += r.counts.slowLeaders
 	m["replica_voter_changes"] += r.counts.voterChanges
 	m["replica_recoveries_vouched"] += r.counts.vouchedFor
 	m["replica_orphans_committed"] += r.counts.orphansCommitted

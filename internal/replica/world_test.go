@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/replica"
 	"baton/internal/replica/memdisk"
 )
@@ -29,6 +30,7 @@ type world struct {
 
 	logBytes, ballast int
 	preferred         []int
+	steal             [replica.MaxCount]mono.Steal
 	delay, jitter     time.Duration // one way
 	loss, repeat      float64
 	straggle          float64 // the share of messages that take up to 8 s more

@@ -77,6 +77,8 @@ type Config struct {
 	DescribeEdge func(*admin.NodeStatus)
 	// Full reports whether the shard has no room for another call.
 	Full func() bool
+	// Steal is replica.Config's.
+	Steal func(index int) mono.Steal
 	// SwapFile, unless it is nil, answers for the process, which keeps the signed federation file.
 	SwapFile func(admin.SwapFile) admin.SignedFile
 	// Fetched is gossip.Config's, and Documents what the process starts with. If Fetched is nil, the node neither passes on nor logs any.
@@ -154,7 +156,7 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	s.replica, err = replica.New(now, replica.Config{
 		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()), Incarnation: cfg.Topology.Node(cfg.Self).Incarnation,
 		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
-		Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
+		Steal: cfg.Steal, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
 	}, saved, replicated{s}, siblings{s}, cfg.Disk)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ type Level uint8
 const (
 	Data        Level = 0
 	SecondLegs  Level = 16
-	NewCalls    Level = 48
+	NewCalls    Level = session.FirstLegs
 	Established Level = 56
 	// unshed is the rank of notes, of emergency traffic, and of frames with no packet.
 	unshed Level = session.NeverShed

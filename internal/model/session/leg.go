@@ -87,6 +87,9 @@ func (r Replicas) With(leg Leg, replica int) Replicas {
 	return NewReplicas(pair[0], pair[1])
 }
 
+// FirstLegs is the lowest rank of a call's first leg. Data and second legs rank below it.
+const FirstLegs = 48
+
 // NeverShed is the rank of a frame that is carried however full its link or its node is.
 const NeverShed = 120
 

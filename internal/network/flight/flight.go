@@ -35,6 +35,7 @@ const (
 	Beacons Kind = "beacons" // the phones take the replica Peer for down
 	Ready   Kind = "ready"   // the process tells its peers to send it no packets
 	Lease   Kind = "lease"   // the replica has no forwarding lease
+	Steal   Kind = "steal"   // the machine is slow: it loses Value per cent of its time, to the nearest ten below
 	Budget  Kind = "budget"  // Value calls have proved to fit: in the shard's machines, or on this replica's link to the shard of Peer
 )
 

@@ -25,6 +25,7 @@ const (
 	searchDatagramsSent
 	searchesShed
 	detoursTaken
+	slowReplicasLeft
 	relayed
 	malformed
 	unknownFormat
@@ -54,6 +55,7 @@ var counterNames = [counters]string{
 	searches:            "mesh_searches",
 	searchDatagramsSent: "mesh_search_datagrams_sent",
 	searchesShed:        "mesh_searches_shed",
+	slowReplicasLeft:    "mesh_slow_replicas_left",
 	detoursTaken:        "mesh_detours",
 	relayed:             "mesh_relayed",
 	malformed:           "mesh_rejected_malformed",

@@ -18,7 +18,7 @@ func (r *route) outruns(other *route) bool {
 
 // lags reports whether a replica is too late beside another of its shard. Nobody can stand in for a gateway node or an edge.
 func (m *Mesh) lags(p *peer) bool {
-	if m.keepsStalling(p) {
+	if m.keepsStalling(p) || m.isLeftAsSlow(p) {
 		return true
 	}
 	r := p.table.primary

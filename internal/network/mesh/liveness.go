@@ -27,11 +27,12 @@ const (
 
 // liveness is what a peer has said of itself, and what it is owed.
 type liveness struct {
-	ready    bool
-	lagging  bool     // see Mesh.lags
-	latest   sighting // of all the peer's datagrams
-	latestBy [classes]sighting
-	heardAt  mono.Time
+	ready      bool
+	lagging    bool     // see Mesh.lags
+	leftAsSlow bool     // that is why: see Mesh.isLeftAsSlow
+	latest     sighting // of all the peer's datagrams
+	latestBy   [classes]sighting
+	heardAt    mono.Time
 	// doubtedUntil is when a peer that was given up counts as down, unless it has answered.
 	doubtedUntil mono.Time
 
@@ -199,10 +200,11 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	t.gate.warnedAt = max(t.gate.warnedAt, m.spilledAt)
 	t.steer(now)
 	m.recordSteering(now, p, old)
-	if t.throttle != nil {
+	ofLink := !m.endsAreSlow(p) // or its troubles are no warning for the ways to other peers
+	if t.throttle != nil && ofLink {
 		m.shareFlood(&t.throttle.overflow)
 	}
-	if t.spills() {
+	if t.spills() && ofLink {
 		m.spilledAt = now
 	}
 	if hadAlternate && t.alternate == nil && t.up() {
@@ -225,7 +227,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	if (failed || t.primary != old && old.state != live) && now < p.wantedUntil {
 		m.warnSiblings(now, p)
 	}
-	if p.up == t.up() && p.answering == t.answering() && (!p.ready || p.lagging == m.lags(p)) {
+	if p.up == t.up() && p.answering == t.answering() && (!p.ready || p.lagging == m.lags(p) && p.leftAsSlow == m.isLeftAsSlow(p)) {
 		return
 	}
 	if p.up && !t.up() {

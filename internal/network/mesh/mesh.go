@@ -11,6 +11,7 @@
 //	report.go route.go meter.go    what the traffic shows of each route
 //	lateness.go                    how long to wait for a peer
 //	transient.go, stalling.go      hosts that hold their datagrams
+//	steal.go                       hosts that lose much of their time
 //	table.go steer.go probation.go which route each leg takes
 //	gate.go                        when leg 1 is shed
 //	throttle.go overflow.go        when leg 0 is, so that messages keep their room
@@ -109,6 +110,7 @@ type Mesh struct {
 
 	level            uint8 // of overload
 	full             bool
+	steal            mono.Steal
 	ready            bool
 	announced        bool      // the readiness that peers are being told
 	unsureUntil      mono.Time // see longStall

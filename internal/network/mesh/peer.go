@@ -268,7 +268,8 @@ func (m *Mesh) choose(s *shard) {
 	var latest mono.Time
 	for _, p := range s.peers[:s.replicas] {
 		if p != nil && p.ready {
-			latest, p.lagging = max(latest, p.heardAt), m.lags(p)
+			latest = max(latest, p.heardAt)
+			m.judgeLag(p)
 		}
 	}
 	var ranks [federation.MaxReplicas]int

@@ -138,12 +138,16 @@ func (m *Mesh) recordSelf(now mono.Time) {
 		return
 	}
 	m.recorder.Alive(now)
-	state := selfState{m.level, m.ready, m.claimsReady(now)}
+	state := selfState{level: m.level, ready: m.ready, claimsReady: m.claimsReady(now)}
+	if m.steal >= mono.MuchSteal {
+		state.steal = m.steal / 10 * 10
+	}
 	if state == m.recorded {
 		return
 	}
 	m.recorded = state
 	m.recorder.Set(flightrec.Event{At: now, Kind: flightrec.Level, Value: uint64(m.level), Reason: "its packets against its capacity"})
+	m.recorder.Set(flightrec.Event{At: now, Kind: flightrec.Steal, Value: uint64(state.steal), Reason: "how late its packet loop wakes"})
 	lease := flightrec.Event{At: now, Kind: flightrec.Lease, Reason: "renewed"}
 	ready := flightrec.Event{At: now, Kind: flightrec.Ready, Reason: "takes packets"}
 	switch {
@@ -162,4 +166,5 @@ func (m *Mesh) recordSelf(now mono.Time) {
 type selfState struct {
 	level              uint8
 	ready, claimsReady bool
+	steal              mono.Steal
 }

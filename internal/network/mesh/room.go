@@ -25,13 +25,14 @@ const (
 
 // room is what a node says at the end of a report. One that has room for everything says nothing.
 type room struct {
-	level  uint8  // of its own overload, or of its throttle
-	full   bool   // it takes no new call; from level 6
-	passes uint16 // table.passes on its way to the peer; from level 4
+	level  uint8      // of its own overload, or of its throttle
+	full   bool       // it takes no new call; from level 6
+	passes uint16     // table.passes on its way to the peer; from level 4
+	steal  mono.Steal // from level 6
 }
 
 const (
-	roomSize = 3
+	roomSize = 4
 	fullBit  = 0x80 // beside the level
 )
 
@@ -45,7 +46,10 @@ func (m *Mesh) Full(id session.NodeID) bool {
 }
 
 func (m *Mesh) roomFor(now mono.Time, p *peer) room {
-	r := room{level: max(m.level, p.table.callsShedBelow(now)), full: m.full && m.chart.topology.AtLevel(level.V6)}
+	r := room{level: max(m.level, p.table.callsShedBelow(now))}
+	if (m.full || m.steal != 0) && m.chart.topology.AtLevel(level.V6) {
+		r.full, r.steal = m.full, m.steal
+	}
 	passage := p.table.passes(now)
 	if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
 		passage = cmp.Or(passage, p.table.faint(now))
@@ -59,11 +63,14 @@ func (r room) append(report []byte) []byte {
 	if r.full {
 		first |= fullBit
 	}
-	switch {
-	case r.passes != 0:
-		return binary.BigEndian.AppendUint16(append(report, first), r.passes)
-	case first != 0:
-		return append(report, first)
+	if first != 0 || r.passes != 0 || r.steal != 0 {
+		report = append(report, first)
+	}
+	if r.passes != 0 {
+		report = binary.BigEndian.AppendUint16(report, r.passes)
+	}
+	if r.steal != 0 {
+		report = append(report, uint8(r.steal))
 	}
 	return report
 }
@@ -71,11 +78,16 @@ func (r room) append(report []byte) []byte {
 // takeRoom notes the room with which a report ends, and returns the rest.
 func (p *peer) takeRoom(now mono.Time, s stamp, report []byte) []byte {
 	var said room
-	switch end := len(report) / entrySize * entrySize; len(report) - end {
-	case 1:
-		said, report = room{level: report[end]}, report[:end]
-	case roomSize:
-		said, report = room{level: report[end], passes: binary.BigEndian.Uint16(report[end+1:])}, report[:end]
+	if size := len(report) % entrySize; size > 0 && size <= roomSize { // its size says which fields it has
+		end := len(report) - size
+		said.level = report[end]
+		if size > 2 {
+			said.passes = binary.BigEndian.Uint16(report[end+1:])
+		}
+		if size%2 == 0 {
+			said.steal = mono.Steal(min(report[len(report)-1], 100))
+		}
+		report = report[:end]
 	}
 	said.level, said.full = said.level&^fullBit, said.level&fullBit != 0
 	if s == p.latest.stamp {
@@ -131,10 +143,10 @@ func passageOf(passes uint16) session.Passage {
 	return p
 }
 
-// Passes returns what is known of the link between this node and another, each way.
+// Passes returns what is known of the link between this node and another, each way. Nothing is, if a slow machine is at either end.
 func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Passage) {
 	p := m.peer(id)
-	if p == nil || !p.up {
+	if p == nil || !p.up || m.endsAreSlow(p) {
 		return there, back
 	}
 	return cmp.Or(p.table.passes(now), p.table.faint(now)), passageOf(p.room.passes)

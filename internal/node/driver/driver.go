@@ -98,7 +98,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
 		Fetched: cfg.Fetched, Documents: cfg.Documents,
 		History: cfg.History, Aside: control.aside(cfg.Spawn),
-		Full: packets.places.full.Load,
+		Full: packets.places.full.Load, Steal: packets.steal.ofReplica,
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)
 			if cfg.DescribeHost != nil {

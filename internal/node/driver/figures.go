@@ -25,6 +25,7 @@ func (l *PacketLoop) publish() {
 		text := fmt.Sprintf("the network drops what is marked %s on the way to node %v, so that is sent unmarked", mark, to)
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.MarkDropped, Text: text})
 	}
+	l.shareSteal()
 	l.forecast(st)
 	l.describeNewAnchors(&st.Reanchoring)
 	l.figures.Store(st)

@@ -70,6 +70,7 @@ type PacketLoop struct {
 	waited    time.Duration // of the datagram that the mesh is reading
 	swampedAt mono.Time     // since when it has been far behind, or mono.Never
 	pace      pace
+	steal     steal
 	anchors   anchors
 	places    places
 	pressure  triage.Gauge
@@ -118,6 +119,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 	l.serveControl()
 	began := l.now
+	l.measureSteal(began, datagrams)
 	l.tickBook()
 	readUpTo := began // if the queue was empty
 	if len(datagrams) > 0 {
@@ -139,15 +141,18 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 			break
 		}
 	}
-	l.measure(datagrams, l.clock().Sub(began))
+	ended := l.clock()
+	l.measure(datagrams, ended.Sub(began))
 	l.drops.Sample(l.recorder, l.now, l.counters)
 	if l.now >= l.publishAt {
 		l.publish()
 	}
+	notBefore, next = began.Add(l.pace.turn), min(next, l.submitAt, l.publishAt)
 	if l.orders.behind() || l.letters.behind() {
-		return l.now, l.now
+		notBefore, next = l.now, l.now
 	}
-	return began.Add(l.pace.turn), min(next, l.submitAt, l.publishAt)
+	l.steal.sleep = sleep{ended, notBefore, next}
+	return notBefore, next
 }
 
 // serveControl does all that the promises wait for: the control loop's orders and letters, and the messages for it. It precedes each part of the packets.
