@@ -14,8 +14,9 @@ const (
 	segmentClass = 15
 	// logBytes holds two frames of each of a footprint's calls.
 	logBytes = 4 << 20
-	// A segment is dropped after logTurns in any case, since it may have the keys of a UE that has left.
-	logTurns = 256
+	// A segment is dropped after logTurns in any case, since it may have the keys of a UE that has left. A log that has grown past
+	// busySegments in so few, and still grows, waits busyLogTurns. By then calls have replaced their records, which so need no copying.
+	logTurns, busyLogTurns, busySegments = 256, 4096, 4
 )
 
 // An entry is a head, an id and a record, padded to a multiple of entryHeader. A segment's entries end at a head of zero.
@@ -74,13 +75,17 @@ func (l *log) note(entry offset) {
 	l.latest[word] |= 1 << (entry / entryHeader % 64)
 }
 
+func (l *log) isLatest(entry offset) bool {
+	word := int(entry / bytesPerWord)
+	return word < len(l.latest) && l.latest[word]&(1<<(entry/entryHeader%64)) != 0
+}
+
 // forget undoes note, and reports whether there was anything to undo.
 func (l *log) forget(entry offset) bool {
-	word, bit := int(entry/bytesPerWord), uint64(1)<<(entry/entryHeader%64)
-	if word >= len(l.latest) || l.latest[word]&bit == 0 {
+	if !l.isLatest(entry) {
 		return false
 	}
-	l.latest[word] &^= bit
+	l.latest[entry/bytesPerWord] &^= 1 << (entry / entryHeader % 64)
 	return true
 }
 
@@ -119,7 +124,8 @@ func (s *Store) trimLog() {
 	for l.bytes > logBytes && len(l.segments) > 1 {
 		s.dropSegment()
 	}
-	switch oldest := l.segments[0]; {
+	switch oldest, newest := l.segments[0], l.segments[len(l.segments)-1]; {
+	case len(l.segments) > busySegments && s.Turn()-newest.begun < logTurns && s.Turn()-oldest.begun < busyLogTurns:
 	case s.Turn()-oldest.begun < logTurns:
 	case len(l.segments) > 1:
 		s.dropSegment()

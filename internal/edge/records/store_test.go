@@ -139,6 +139,26 @@ func TestADeletedRecordIsSoonWiped(t *testing.T) {
 	}
 }
 
+// Each of 500 calls replaces its record every 500 turns.
+func TestABusyLogCopiesNoCallsRecordAndStillWipesADeletedOne(t *testing.T) {
+	var m Heap
+	s, secret := Open(&m), []byte("a key")
+	s.Put(ProxyUE, 0, secret)
+	s.Delete(ProxyUE, 0)
+	for turn := range uint64(busyLogTurns + 2) {
+		s.Put(Counters, turn%500, make([]byte, 600))
+		s.Commit()
+	}
+	for p := range s.index[Counters].Values() {
+		if !s.log.isLatest(p.entry) {
+			t.Fatal("a call's record has been copied")
+		}
+	}
+	if bytes.Contains(m, secret) {
+		t.Error("the deleted one is still there")
+	}
+}
+
 // small is a Memory that cannot grow.
 type small struct{ Heap }
 
