@@ -65,7 +65,6 @@ type gated struct {
 type stream struct {
 	number       uint64
 	begun, whole bool
-	encoder      encoder
 
 	buffer      []byte // from the position base on
 	base        uint64
@@ -104,7 +103,7 @@ func (m *Member) Post(now mono.Time, f *Frame) {
 		if len(f.changes)+len(f.Deliveries) > 0 {
 			s.add(turnItem, func(b []byte) []byte {
 				b = binary.AppendUvarint(binary.AppendUvarint(b, f.turn), uint64(len(f.Deliveries)))
-				return s.encoder.append(s.encoder.append(append(b, f.Deliveries...), f.changes[:f.copied], true), f.changes[f.copied:], false)
+				return appendChanges(append(b, f.Deliveries...), f.changes)
 			})
 		}
 		s.begun, s.whole, g.stream, g.end = true, f.whole, s, s.end()

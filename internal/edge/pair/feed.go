@@ -20,7 +20,6 @@ type Frame struct {
 	stream  uint64
 	clock   records.Clock
 	changes records.Changes
-	copied  int  // where the first copy's part of those begins
 	whole   bool // with this frame, the stream has had every record
 }
 
@@ -41,7 +40,6 @@ func (f *Feed) Fill(frame *Frame, s *records.Store, d Demand) {
 		return
 	}
 	frame.changes = s.AppendTurn(frame.changes)
-	frame.copied = len(frame.changes)
 	if f.copying && d.Room {
 		frame.changes, f.copying = f.walk.Append(frame.changes, s, copyPerTurn)
 	}

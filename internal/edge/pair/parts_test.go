@@ -3,6 +3,7 @@ package pair
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -19,40 +20,41 @@ import (
 )
 
 // A call's counters are 27 words, of which five rise with each frame.
-func TestCountersTakeATenthOfTheirSizeHoweverManyUEsThereAre(t *testing.T) {
-	const calls, frames, size = 1000, 40, 216
+// A download puts its counters for every datagram.
+func TestATurnSendsOnlyTheLastVersionOfARecord(t *testing.T) {
+	const ues, versions, size = 100, 40, 216
 	active, mirror := records.Open(new(records.Heap)), records.Open(new(records.Heap))
-	var e encoder
-	var d decoder
-	for frame := range uint64(frames) {
-		record := bytes.Repeat([]byte{0xa5}, size)
-		for word := range 5 {
-			binary.LittleEndian.PutUint64(record[40*word:], 1<<40+88*frame)
+	record := make([]byte, size)
+	for turn := range uint64(20) {
+		for version := range uint64(versions) {
+			for word := range 5 {
+				binary.LittleEndian.PutUint64(record[40*word:], 1<<40+1400*(turn*versions+version))
+			}
+			for id := range uint64(ues) {
+				if active.Put(records.Counters, id, record); (id+turn+version)%7 == 0 {
+					active.Delete(records.Counters, id)
+				}
+			}
 		}
-		for id := range uint64(calls) {
-			active.Put(records.Counters, id, record)
-		}
-		coded := e.append(nil, active.AppendTurn(nil), true)
-		if frame > 0 && len(coded) > calls*size/10 {
-			t.Fatalf("frame %d takes %d bytes a call", frame, len(coded)/calls)
+		active.Put(records.Counters, ues, record[:turn])
+		coded := appendChanges(nil, active.AppendTurn(nil))
+		if len(coded) > ues*size/2 {
+			t.Fatalf("turn %d takes %d bytes a UE", turn, len(coded)/ues)
 		}
 		active.Commit()
-		for id := range uint64(calls) { // these push the others out of the encoder's memory, twice over
-			active.Put(records.ProxyUE, frame*calls+id, record)
-		}
-		c := wire.Reader(e.append(coded, active.AppendTurn(nil), true))
-		active.Commit()
-		d.apply(mirror, &c)
-		if mirror.Commit(); c.Err() != nil || !bytes.Equal(mirror.Get(records.Counters, calls-1), record) {
-			t.Fatalf("frame %d does not arrive: %v", frame, c.Err())
+		c := wire.Reader(coded)
+		new(decoder).apply(mirror, &c)
+		mirror.Commit()
+		if c.Err() != nil || !maps.EqualFunc(maps.Collect(mirror.All(records.Counters)), maps.Collect(active.All(records.Counters)), bytes.Equal) {
+			t.Fatalf("turn %d does not arrive: %v", turn, c.Err())
 		}
 	}
 }
 
 func FuzzAnyChangesAreAppliedOrRefused(f *testing.F) {
-	f.Add([]byte{byte(records.Counters), 1, differences, 9, 3, 1, 1})
+	f.Add([]byte{0, byte(records.Counters), 1, inWords, 3, 3, 1, 1})
 	f.Add([]byte{0, 1, whole, 1, 7})
-	f.Add([]byte{byte(records.Counters), 2, differences, 9})
+	f.Add([]byte{0, byte(records.Counters), 2, inWords, 9})
 	f.Fuzz(func(t *testing.T, coded []byte) {
 		s, c := records.Open(new(records.Heap)), wire.Reader(coded)
 		s.Put(records.Counters, 1, []byte("a record"))

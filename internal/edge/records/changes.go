@@ -48,17 +48,20 @@ func (s *Store) AppendTurn(c Changes) Changes {
 	return c
 }
 
-// appendOwn is a copy or two, since the changes lie side by side.
+// appendOwn leaves out the puts that this turn has replaced. It is a few copies, since the rest lie side by side.
 func (s *Store) appendOwn(c Changes) Changes {
-	for i := 0; i < len(s.changes); {
-		first := s.changes[i].entry
-		end := first
-		for ; i < len(s.changes) && s.changes[i].entry == end; i++ {
-			end += s.headAt(end).entryBytes()
+	s.catchUp()
+	var first, end offset
+	for _, change := range s.changes {
+		if !change.deletes && !s.log.isLatest(change.entry) {
+			continue
 		}
-		c = append(c, s.bytes[first:end]...)
+		if change.entry != end {
+			c, first = append(c, s.bytes[first:end]...), change.entry
+		}
+		end = change.entry + s.headAt(change.entry).entryBytes()
 	}
-	return c
+	return append(c, s.bytes[first:end]...)
 }
 
 // Walk is how far a copy of a Store has got, which goes on while the records change. Its zero value is at the start.
@@ -96,7 +99,16 @@ func (w *Walk) appendOf(c Changes, s *Store, end int) (_ Changes, more bool) {
 	return c, true
 }
 
-// Valid reports whether a Store could hold the record.
-func (c Change) Valid() bool {
+// Apply makes another Store's change in this one or its lane, and reports whether it could. It does not wait for the index.
+func (s *Store) Apply(c Change) bool {
+	lane := s.Lane(c.Lane)
+	if lane == nil || !c.isValid() {
+		return false
+	}
+	lane.write(c)
+	return true
+}
+
+func (c Change) isValid() bool {
 	return c.Kind != 0 && c.Kind < kinds && c.ID+1 != 0 && len(c.Record) <= MostBytes
 }

@@ -1,7 +1,7 @@
 package records
 
 // Format changes with the coding of any record, and with the layout of the memory. A memory of another format is wiped, and its UEs register again.
-const Format = 6
+const Format = 7
 
 // Kind says what a record is, and so who writes it and what its id means.
 type Kind uint8

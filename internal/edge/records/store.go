@@ -58,17 +58,23 @@ type change struct {
 
 // Put sets a record, which it copies. An id is any number but the highest.
 func (s *Store) Put(k Kind, id uint64, record []byte) {
-	if k == 0 || id == math.MaxUint64 || len(record) > MostBytes {
+	c := Change{Kind: k, ID: id, Record: record}
+	if !c.isValid() {
 		panic(fmt.Sprintf("records: no record can be of kind %d, with id %d and %d bytes", k, id, len(record)))
 	}
-	s.index[k].Prefetch(id + 1)
-	s.changes = append(s.changes, change{id, s.append(head{kind: k, length: len(record), written: uint32(s.Turn())}, id, record), k, false})
+	s.write(c)
+}
+
+func (s *Store) write(c Change) {
+	s.index[c.Kind].Prefetch(c.ID + 1)
+	entry := s.append(head{c.Kind, c.Deletes, len(c.Record), uint32(s.Turn())}, c.ID, c.Record)
+	s.changes = append(s.changes, change{c.ID, entry, c.Kind, c.Deletes})
 }
 
 // Delete removes a record, if it is there.
 func (s *Store) Delete(k Kind, id uint64) {
 	if s.find(k, id).entry != 0 {
-		s.changes = append(s.changes, change{id, s.append(head{kind: k, deletes: true}, id, nil), k, true})
+		s.write(Change{Kind: k, ID: id, Deletes: true})
 	}
 }
 
