@@ -29,7 +29,8 @@ func (h *held) add(to netip.AddrPort, data []byte) {
 func (h *held) sendTo(c *Conn) {
 	start := 0
 	for _, p := range h.parts {
-		c.Send(p.to, h.data[start:p.end])
+		c.flushIfFull(p.end - start)
+		c.out.queue(p.to, h.data[start:p.end])
 		start, c.out.queuedAt = p.end, h.since
 	}
 	c.Flush()

@@ -170,8 +170,7 @@ func (o *Outbox) Flush() {
 func (o *Outbox) sendUpTo(end uint32) {
 	for at := o.head.done; at < end; {
 		entry, next := o.entryAt(at)
-		if o.out.isFull(len(entry) - entryHeader) {
-			o.Conn.Flush()
+		if o.flushIfFull(len(entry) - entryHeader) {
 			o.head.done = at
 		}
 		if port := native.Uint16(entry[portAt:]); port != 0 {

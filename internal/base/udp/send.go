@@ -25,8 +25,9 @@ const (
 // datagrams of one size and mark form a run, which crosses the kernel's stack once (UDP
 // GSO). The last datagram of a run may be shorter.
 type transmitter struct {
-	data     []byte
+	data     []byte // the copies that Send has made
 	count    int
+	bytes    int
 	queuedAt time.Time // of the first. This clock is read with no system call, at which a process is most likely to be stopped.
 	*receipts
 	runs [sendMessages]run
@@ -71,7 +72,7 @@ type run struct {
 }
 
 func (t *transmitter) init(in *receipts) {
-	t.receipts, t.data = in, make([]byte, 0, sendBytes)
+	t.receipts = in
 	for i := range t.runs {
 		r, m := &t.runs[i], &t.messages[i]
 		r.control.Level, r.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
@@ -95,12 +96,25 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 		return
 	}
 	if t.data == nil {
+		t.data = make([]byte, 0, sendBytes)
+	}
+	c.flushIfFull(len(data))
+	start := len(t.data)
+	t.data = append(t.data, data...)
+	memory.PrefetchBytes(t.data[len(t.data):min(len(t.data)+len(data), sendBytes)]) // the next one's room
+	t.queue(to, t.data[start:])
+}
+
+// flushIfFull precedes queue, and reports whether the batch was.
+func (c *Conn) flushIfFull(size int) (flushed bool) {
+	t := c.out
+	if t.receipts == nil {
 		t.init(new(receipts))
 	}
-	if t.isFull(len(data)) {
+	if flushed = t.count == sendMessages || t.bytes+size > sendBytes; flushed {
 		c.Flush()
 	}
-	t.queue(to, data)
+	return flushed
 }
 
 func (c *Conn) takes(to netip.AddrPort, data []byte) bool {
@@ -112,18 +126,12 @@ func (c *Conn) takes(to netip.AddrPort, data []byte) bool {
 	return true
 }
 
-func (t *transmitter) isFull(size int) bool {
-	return t.count == sendMessages || len(t.data)+size > sendBytes
-}
-
-// queue adds a datagram to a batch that has room. It returns its run, and its place in that.
+// queue adds a datagram, where it lies, to a batch that has room. It returns its run, and its place in that.
 func (t *transmitter) queue(to netip.AddrPort, data []byte) (run, ordinal int) {
 	if t.count == 0 {
 		t.queuedAt = time.Now()
 	}
-	start := len(t.data)
-	t.data = append(t.data, data...)
-	memory.PrefetchBytes(t.data[len(t.data):min(len(t.data)+len(data), sendBytes)]) // the next one's room
+	t.bytes += len(data)
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
 	mark := MarkOf(data)
 	if t.markOf != nil {
@@ -131,7 +139,7 @@ func (t *transmitter) queue(to netip.AddrPort, data []byte) (run, ordinal int) {
 	}
 	i := t.runFor(name, mark, len(data))
 	r, m := &t.runs[i], &t.messages[i]
-	r.spans[r.datagrams].Base = &t.data[start]
+	r.spans[r.datagrams].Base = &data[0]
 	r.spans[r.datagrams].SetLen(len(data))
 	r.datagrams++
 	m.SetIovlen(r.datagrams)
@@ -188,7 +196,7 @@ func (c *Conn) Discard() {
 		c.held = held{}
 		return
 	}
-	c.out.count, c.out.data = 0, c.out.data[:0]
+	c.out.count, c.out.bytes, c.out.data = 0, 0, c.out.data[:0]
 }
 
 // sendSingly sends the first datagrams of a run one by one. The kernel will
