@@ -41,7 +41,7 @@ func BenchmarkCalls(b *testing.B) {
 				c := newCallBench(b, calls, kind.prepaid, kind.local)
 				c.r.wait(1500 * ms) // until the calls are established, and the mirror has its copy
 				c.require(c.pair.Machines[0].Role().Serves() != c.pair.Machines[1].Role().Serves(), "it has no mirror")
-				c.inLoop, c.inStream, c.heard = 0, 0, 0
+				c.inLoop, c.inLanes, c.inStream, c.heard = 0, 0, 0, 0
 				streamed := c.streamed()
 				defer debug.SetGCPercent(debug.SetGCPercent(-1)) // nearly all the garbage is the nodes'
 				for b.Loop() {
@@ -52,6 +52,7 @@ func BenchmarkCalls(b *testing.B) {
 				c.require(float64(c.heard) > 0.99*2*50*seconds, "only %d frames have arrived", c.heard)
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(float64(c.inLoop.Microseconds())/seconds, "loop-µs/call-s")
+				b.ReportMetric(float64((c.inLoop-c.inLanes).Microseconds())/seconds, "serial-µs/call-s")
 				b.ReportMetric(float64(c.inStream.Microseconds())/seconds, "stream-µs/call-s")
 				b.ReportMetric(float64(c.streamed()-streamed)/seconds, "stream-B/call-s")
 			})
@@ -74,8 +75,8 @@ type callBench struct {
 	toCore, toGNBs     sent
 	deliveries         []byte
 
-	inLoop, inStream time.Duration
-	heard            int
+	inLoop, inLanes, inStream time.Duration
+	heard                     int
 }
 
 // sent is a turn's datagrams, which cost no allocation.
@@ -160,8 +161,20 @@ func (c *callBench) Begin(m *pairtest.Machine, _ []pairtest.Output) {
 	socket, cfg := c.Listen(c.a.id, func(d udp.Datagram) { c.fromCore = append(c.fromCore, d) })
 	e, err := c.newEdge(cfg, c, c)
 	c.require(err == nil, "%v", err)
-	c.machine, c.edge, c.socket = m, e, socket
+	c.machine, c.edge, c.socket, e.Crew = m, e, socket, timedCrew{e.Crew, &c.inLanes}
 	e.Retain(c.Now(), m.Store)
+}
+
+// timedCrew adds up the time of the lanes' steps, which more processors could share.
+type timedCrew struct {
+	edge.Crew
+	took *time.Duration
+}
+
+func (c timedCrew) Run(step edge.Step, jobs, size int, do func(int)) {
+	began := time.Now()
+	c.Crew.Run(step, jobs, size, do)
+	*c.took += time.Since(began)
 }
 
 func (*callBench) Runs(*pairtest.Machine, bool)            {}

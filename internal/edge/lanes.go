@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/n2"
@@ -27,9 +28,9 @@ import (
 // Invariant: lanes run only within Crew.Run, and there touch nothing of each other's or the front's but the mesh and the serials.
 // So a turn is whole or absent, as that of one Edge is, and no message between them needs a record.
 
-// Crew does some jobs, side by side if that pays, and returns when all are done.
+// Crew does some jobs, side by side if that pays, and returns when all are done. Their time in all is in proportion to size, which is at least one.
 type Crew interface {
-	Run(step Step, jobs int, do func(job int))
+	Run(step Step, jobs, size int, do func(job int))
 }
 
 // Step is the part of a turn that some jobs are.
@@ -55,11 +56,13 @@ type LanesConfig struct {
 // Lanes is a whole edge. It is driven as one Edge is, with Carry after the packets.
 type Lanes struct {
 	LanesConfig
-	front *Edge
-	lanes [records.Lanes]*lane
-	out   Output
-	radio *radio.Writer
-	now   mono.Time
+	front   *Edge
+	lanes   [records.Lanes]*lane
+	out     Output
+	core    udp.Sender
+	radio   *radio.Writer
+	now     mono.Time
+	bundled [records.Lanes]bool // radio may have records of that lane, which no later ones may pass
 
 	steering      steering
 	busy          []*lane // in the present step
@@ -101,7 +104,7 @@ func NewLanes(cfg mesh.Config, core udp.Sender, out Output, use LanesConfig) (*L
 	if err != nil {
 		return nil, err
 	}
-	s := &Lanes{LanesConfig: use, front: front, out: out, radio: radio.NewWriter(core, 0)}
+	s := &Lanes{LanesConfig: use, front: front, out: out, core: core, radio: radio.NewWriter(core, 0)}
 	front.whole = s
 	for i := range s.lanes {
 		l := &lane{}
@@ -155,7 +158,7 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 	s.front.Retain(now, store)
 	s.sharePaths()
 	var lefts [records.Lanes]int
-	s.Crew.Run(Carrying, len(s.lanes), func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
+	s.Crew.Run(Carrying, len(s.lanes), 1, func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
 	s.meet()
 	for _, n := range lefts {
 		left += n
@@ -164,7 +167,7 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 }
 
 // run takes the lanes that are ready through a step, and then has them meet.
-func (s *Lanes) run(step Step, ready func(*lane) bool) {
+func (s *Lanes) run(step Step, size int, ready func(*lane) bool) {
 	s.busy = s.busy[:0]
 	for _, l := range s.lanes {
 		if ready(l) {
@@ -172,7 +175,7 @@ func (s *Lanes) run(step Step, ready func(*lane) bool) {
 		}
 	}
 	if len(s.busy) > 0 {
-		s.Crew.Run(step, len(s.busy), s.jobs[step])
+		s.Crew.Run(step, len(s.busy), size, s.jobs[step])
 	}
 	s.meet()
 }
@@ -186,9 +189,13 @@ func (s *Lanes) Carry(now mono.Time) (shed uint64) {
 	return shed
 }
 
+// stepAsPackets is about what a step costs beside its packets.
+const stepAsPackets = 64
+
 func (s *Lanes) carry(now mono.Time) {
+	size := s.steering.packets + stepAsPackets
 	s.now, s.steering.packets = now, 0
-	s.run(Carrying, func(l *lane) bool {
+	s.run(Carrying, size, func(l *lane) bool {
 		return len(l.arrivals)+len(l.urgent.datagrams)+len(l.fromCore.datagrams)+len(l.fromGNBs.datagrams) > 0
 	})
 }
@@ -228,7 +235,7 @@ func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
 	s.carry(now)
 	ready := func(l *lane) bool { return l.dueAt <= now }
 	for again := true; again; ready = func(l *lane) bool { return l.dueAt == 0 } {
-		s.run(Signalling, ready)
+		s.run(Signalling, 1, ready)
 		s.shareLoad()
 		s.room, next, again = noOpenings, s.front.Flush(now), false
 		s.sharePaths()
@@ -238,6 +245,7 @@ func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
 		}
 	}
 	s.radio.Flush()
+	s.bundled = [records.Lanes]bool{}
 	s.noteIdle(now, next)
 	return next
 }
@@ -252,7 +260,7 @@ func (l *lane) signal(now mono.Time, room int) {
 
 // KeepChanges is a Proxy's.
 func (s *Lanes) KeepChanges() {
-	s.run(Keeping, func(l *lane) bool { return l.unkept })
+	s.run(Keeping, 1, func(l *lane) bool { return l.unkept })
 	for _, l := range s.lanes {
 		l.unkept = false
 	}
@@ -264,18 +272,33 @@ func (l *lane) keepChanges() {
 	l.records().Index()
 }
 
-// sendPackets passes on a lane's datagrams. Those of the radio share bundles with the other lanes'.
+// sendPackets passes on a lane's datagrams. Those of the radio share bundles with the other lanes', unless they are nearly full.
 func (s *Lanes) sendPackets(l *lane) {
 	if len(l.labels) > 0 {
-		for i, d := range l.toGNBs.take(0) {
+		toGNBs := l.toGNBs.take(0)
+		for i, d := range toGNBs {
+			prefetchAhead(toGNBs, i)
 			s.front.proxy.DeliverAs(l.labels[i])
 			s.out.N3(d.From, d.Data)
 		}
 		s.front.proxy.DeliverAs(udp.Label{})
 		l.labels = l.labels[:0]
 	}
-	for _, d := range l.toCore.take(0) {
-		s.radio.Rebundle(d.From, d.Data)
+	toCore, bundled := l.toCore.take(0), &s.bundled[l.number-1]
+	for i, d := range toCore {
+		prefetchAhead(toCore, i)
+		if *bundled = *bundled || len(d.Data) < udp.MaxPayload*3/4; *bundled {
+			s.radio.Rebundle(d.From, d.Data)
+		} else {
+			s.core.Send(d.From, d.Data)
+		}
+	}
+}
+
+// prefetchAhead is for datagrams that another processor may have written.
+func prefetchAhead(datagrams []udp.Datagram, i int) {
+	if ahead := i + 1 + 1024/(len(datagrams[i].Data)+64); ahead < len(datagrams) {
+		memory.PrefetchBytes(datagrams[ahead].Data)
 	}
 }
 
@@ -313,35 +336,3 @@ func (o laneOutput) Send(to netip.AddrPort, datagram []byte) {
 type laneN3 struct{ l *lane }
 
 func (n laneN3) Send(to netip.AddrPort, datagram []byte) { laneOutput(n).N3(to, datagram) }
-
-// batch is copies of some datagrams. On the way out, From is where each goes.
-type batch struct {
-	datagrams []udp.Datagram
-	bytes     []byte
-	lastAt    int       // where the last begins
-	since     mono.Time // when the first was added
-}
-
-func (b *batch) add(now mono.Time, d udp.Datagram) {
-	if len(b.datagrams) == 0 {
-		b.since = now
-	}
-	b.lastAt, b.bytes = len(b.bytes), append(b.bytes, d.Data...)
-	b.datagrams = append(b.datagrams, udp.Datagram{From: d.From, Data: b.bytes[b.lastAt:len(b.bytes):len(b.bytes)], Waited: d.Waited - now.Sub(b.since)})
-}
-
-// lengthen adds to the last datagram.
-func (b *batch) lengthen(more []byte) {
-	b.bytes = append(b.bytes, more...)
-	b.datagrams[len(b.datagrams)-1].Data = b.bytes[b.lastAt:len(b.bytes):len(b.bytes)]
-}
-
-// take returns them all, with their waits until now. They are valid until the next add.
-func (b *batch) take(now mono.Time) []udp.Datagram {
-	all := b.datagrams
-	for i := range all {
-		all[i].Waited += now.Sub(b.since)
-	}
-	b.datagrams, b.bytes = all[:0], b.bytes[:0]
-	return all
-}

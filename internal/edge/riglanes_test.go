@@ -27,7 +27,7 @@ func (*rig) newEdge(cfg mesh.Config, core udp.Sender, out edge.Output) (*Edge, e
 
 type crew struct{}
 
-func (crew) Run(_ edge.Step, jobs int, do func(int)) {
+func (crew) Run(_ edge.Step, jobs, _ int, do func(int)) {
 	var all sync.WaitGroup
 	for job := range jobs {
 		if *sideBySide {

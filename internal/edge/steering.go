@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 	"baton/internal/base/udp"
@@ -25,7 +26,7 @@ import (
 
 const (
 	// packetsPerLane are carried together, so that a turn is short even if the lanes get one processor between them.
-	packetsPerLane = 256
+	packetsPerLane = 512
 	// leastLanes are used by any edge that has the processors, so that a small one works as a large one does.
 	leastLanes = 2
 	// forgetSessionsEvery bounds the sessions whose lanes are remembered.
@@ -35,6 +36,7 @@ const (
 // steering is the front's state for that.
 type steering struct {
 	sessions table.Table[session.ID, records.Lane]
+	earlier  table.Table[session.ID, records.Lane] // those that it has last forgotten. They say which lane to ask first.
 	forgetAt mono.Time
 	reader   radio.Reader
 	packets  int // that wait for Carry
@@ -61,8 +63,9 @@ func (s router) LaneOf(id session.ID) records.Lane {
 	if known := s.steering.sessions.Get(id); known != 0 {
 		return known
 	}
-	for _, l := range s.lanes {
-		if l.proxy.Knows(id) {
+	first := max(s.steering.earlier.Get(id), 1) - 1
+	for i := range records.Lane(records.Lanes) {
+		if l := s.lanes[(first+i)%records.Lanes]; l.proxy.Knows(id) {
 			s.steering.sessions.Put(id, l.number)
 			return l.number
 		}
@@ -86,14 +89,31 @@ func (s *Lanes) ReceivePriority(now mono.Time, datagrams []udp.Datagram) {
 // FromCore is an Edge's. The lanes act in Carry, or sooner if many packets wait.
 func (s *Lanes) FromCore(now mono.Time, datagrams []udp.Datagram, patience time.Duration) {
 	if now >= s.steering.forgetAt {
-		s.steering.sessions, s.steering.forgetAt = table.Table[session.ID, records.Lane]{}, now.Add(forgetSessionsEvery)
+		s.steering.forget(now)
 	}
-	for _, d := range datagrams {
+	for i, d := range datagrams {
+		memory.Ahead(i, len(datagrams), 2, 1, func(d, link int) { s.steering.prefetch(datagrams[d].Data, link) })
 		if !s.steerRadio(now, d, func(l *lane) *batch { return &l.fromCore }) {
 			s.front.proxy.Receive(now, d)
 		}
 	}
 	s.carryIfMany(now, patience)
+}
+
+func (s *steering) forget(now mono.Time) {
+	s.earlier, s.sessions, s.forgetAt = s.sessions, table.Table[session.ID, records.Lane]{}, now.Add(forgetSessionsEvery)
+	s.sessions.Reserve(s.earlier.Len())
+}
+
+// prefetch fetches a datagram, and then the lanes of its records.
+func (s *steering) prefetch(datagram []byte, link int) {
+	if link == 0 {
+		memory.PrefetchBytes(datagram)
+		return
+	}
+	for s.reader.Reset(datagram); s.reader.Next(); {
+		s.sessions.Prefetch(s.reader.Session)
+	}
 }
 
 // steerRadio reports false for a datagram that is not the radio's. It gives each sealed record to its session's lane, and any other to all.

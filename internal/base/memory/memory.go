@@ -33,6 +33,13 @@ func PrefetchSlice[T any](s []T) {
 	}
 }
 
+// PrefetchRoom asks for n elements of the room of s, from so many after its end, in order to write them. Other processors give up their copies.
+func PrefetchRoom[T any](s []T, after, n int) {
+	if from := len(s) + after; from < cap(s) {
+		prefetchToWrite(unsafe.Pointer(&s[:cap(s)][from]), uintptr(min(n, cap(s)-from))*unsafe.Sizeof(s[0]))
+	}
+}
+
 // PrefetchEach asks for the first size bytes, at least one, that each pointer points to. Any may be nil.
 func PrefetchEach[T any](pointers []*T, size uintptr) {
 	prefetchEach(unsafe.Pointer(unsafe.SliceData(pointers)), len(pointers), size)

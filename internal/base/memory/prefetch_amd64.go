@@ -10,3 +10,6 @@ func prefetchLines(p unsafe.Pointer, lines uint64)
 
 //go:noescape
 func prefetchEach(pointers unsafe.Pointer, count int, size uintptr)
+
+//go:noescape
+func prefetchToWrite(p unsafe.Pointer, size uintptr)

@@ -9,3 +9,5 @@ func prefetch(unsafe.Pointer, uintptr) {}
 func prefetchLines(unsafe.Pointer, uint64) {}
 
 func prefetchEach(unsafe.Pointer, int, uintptr) {}
+
+func prefetchToWrite(unsafe.Pointer, uintptr) {}

@@ -15,8 +15,8 @@ import (
 //
 // Each thread sleeps on a cpu.Bell. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 const (
-	// Each thread of a step has workPerThread at least.
-	workPerThread = 400 * time.Microsecond
+	// Each thread of a step has workPerThread at least. A loop that is short of time shares less than that.
+	workPerThread, workInHaste = 400 * time.Microsecond, 100 * time.Microsecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
 	lingerFor = 200 * time.Microsecond
 	// uesPerLane is about what one loop can move in a second.
@@ -29,7 +29,8 @@ type crew struct {
 	loop      cpu.Bell
 	present   atomic.Pointer[shift]
 	dismissed atomic.Bool
-	usual     [edge.Steps]time.Duration
+	usual     [edge.Steps]time.Duration // for each unit of its size
+	hastens   bool
 	shifts    uint64 // for which it has called helpers
 }
 
@@ -65,10 +66,10 @@ func (c *crew) dismiss() {
 }
 
 // Run implements edge.Crew. It goes by the step's usual length, or else by the jobs that it has done so far.
-func (c *crew) Run(step edge.Step, jobs int, do func(job int)) {
+func (c *crew) Run(step edge.Step, jobs, size int, do func(job int)) {
 	began, took := time.Now(), time.Duration(0)
-	for job, ahead := 0, c.usual[step]; job < jobs; job++ {
-		if threads := min(int(ahead/workPerThread), jobs-job, len(c.helpers)+1); threads > 1 {
+	for job, ahead := 0, c.usual[step]*time.Duration(size); job < jobs; job++ {
+		if threads := c.threadsFor(jobs-job, ahead); threads > 1 {
 			took += c.share(job, jobs, threads, do)
 			break
 		}
@@ -76,7 +77,19 @@ func (c *crew) Run(step edge.Step, jobs int, do func(job int)) {
 		took = time.Since(began)
 		ahead = took * time.Duration(jobs-job-1) / time.Duration(job+1)
 	}
+	took /= time.Duration(size)
 	c.usual[step] = min(took, (c.usual[step]+took)/2) // one long step says little of the next
+}
+
+// threadsFor leaves out any that would not shorten the step: five threads take as long over eight jobs as four do.
+func (c *crew) threadsFor(jobs int, work time.Duration) int {
+	least := workPerThread
+	if c.hastens {
+		least = workInHaste
+	}
+	threads := max(min(int(work/least), jobs, len(c.helpers)+1), 1)
+	rounds := (jobs + threads - 1) / threads
+	return (jobs + rounds - 1) / rounds
 }
 
 // share does the jobs from first on with some helpers, and returns how long they have taken in all.

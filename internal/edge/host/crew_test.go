@@ -14,7 +14,7 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 		for round := range 200 {
 			done := make([]int, 1+round%8)
 			c.usual[edge.Carrying] = workPerThread * 8
-			c.Run(edge.Carrying, len(done), func(job int) { done[job]++ })
+			c.Run(edge.Carrying, len(done), 1, func(job int) { done[job]++ })
 			if slices.Min(done) != 1 || slices.Max(done) != 1 {
 				t.Fatalf("with %d helpers the jobs are done %v times", helpers, done)
 			}
@@ -31,7 +31,7 @@ func TestALongStepIsShared(t *testing.T) {
 	var begun sync.WaitGroup
 	begun.Add(jobs)
 	c.usual[edge.Signalling] = workPerThread * jobs
-	c.Run(edge.Signalling, jobs, func(int) {
+	c.Run(edge.Signalling, jobs, 1, func(int) {
 		begun.Done()
 		begun.Wait()
 	})

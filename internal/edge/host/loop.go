@@ -121,6 +121,7 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	l.signal(now, l.figures.late > late)
 	l.send()
+	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter
 	l.keepNames(now)
 }
 
