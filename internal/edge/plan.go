@@ -28,6 +28,10 @@ const (
 	// However busy the edges are, a line may have one move under way for each lineShare UEs that wait, up to mostOwed. While calls move, lanes share that.
 	lineShare = 8
 	mostOwed  = 512
+	// Most of a move's work comes a round trip after its request, too late for the target to say that it is busy. So the lanes together
+	// have mostUnderWay to one edge, which are enough for 15,000 a second. One that has taken slowMove waits for a home, and is not counted.
+	mostUnderWay = 3072
+	slowMove     = 500 * time.Millisecond
 )
 
 // plan is the moves that are near, as the core last told them.
@@ -158,9 +162,14 @@ func (e *Edge) planMove(u *ue, wait time.Duration) {
 
 // line is the idle UEs whose time to move to one edge has come, oldest first. They go as fast as both edges have room.
 type line struct {
-	ues    []*ue // of which those that are no longer inLine are passed over
-	moving []*ue // the latest that have left it, from the oldest that is still under way
-	timer  timer // runs while there are any
+	ues    []*ue       // of which those that are no longer inLine are passed over
+	moving []begunMove // the latest that have left it, from the oldest that is still under way
+	timer  timer       // runs while there are any
+}
+
+type begunMove struct {
+	*ue
+	at mono.Time
 }
 
 func (e *Edge) joinLine(u *ue) {
@@ -178,11 +187,7 @@ func (e *Edge) joinLine(u *ue) {
 }
 
 func (e *Edge) advanceLine(l *line, to session.NodeID) {
-	most := mostOwed
-	if e.now < e.hurriesUntil {
-		most /= int(e.sharers())
-	}
-	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove(most) && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)); left-- {
+	for left := lineStep; left > 0 && len(l.ues) > 0 && e.hasRoomToMove(l, to); left-- {
 		u := l.ues[0]
 		l.ues[0] = nil
 		l.ues = l.ues[1:]
@@ -198,7 +203,7 @@ func (e *Edge) advanceLine(l *line, to session.NodeID) {
 			e.planMove(u, idleRetry)
 		default:
 			e.moveIdle(u, to)
-			l.moving = append(l.moving, u)
+			l.moving = append(l.moving, begunMove{u, e.now})
 		}
 	}
 	if len(l.ues) > 0 {
@@ -206,12 +211,18 @@ func (e *Edge) advanceLine(l *line, to session.NodeID) {
 	}
 }
 
-func (l *line) isOwedMove(most int) bool {
-	for len(l.moving) > 0 && (len(l.moving) > mostOwed || !l.moving[0].isMovingIdle()) {
-		l.moving[0] = nil
-		l.moving = l.moving[1:]
+func (e *Edge) hasRoomToMove(l *line, to session.NodeID) bool {
+	owed, most := mostOwed, mostUnderWay/int(e.sharers())
+	if e.now < e.hurriesUntil {
+		owed /= int(e.sharers())
 	}
-	return len(l.moving) < min(len(l.ues)/lineShare, most)
+	for len(l.moving) > 0 && (len(l.moving) > max(most, mostOwed) || !l.moving[0].isMovingIdle()) {
+		l.moving[0], l.moving = begunMove{}, l.moving[1:]
+	}
+	if n := len(l.moving); n >= most && e.now.Sub(l.moving[n-most].at) < slowMove {
+		return false
+	}
+	return len(l.moving) < min(len(l.ues)/lineShare, owed) && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)
 }
 
 // isLateToMove reports whether a UE's satellite has set while it waits to move to an edge that answers. That edge will page it.
