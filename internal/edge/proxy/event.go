@@ -210,7 +210,7 @@ func (p observer) Outdated(i phone.Index) {
 	state := p.checkpoint(u)
 	p.keepState(u, state)
 	p.refreshTarget(u, state)
-	if p.standbyTakes(u) {
+	if !u.gathersCheckpoint(state) && p.standbyTakes(u) {
 		p.sendStandby(u, state)
 	}
 }

@@ -84,6 +84,7 @@ type ue struct {
 	isDue       bool           // at that edge, by the plan
 	standbyAt   mono.Time      // when that edge is to be sent a change that has waited, or zero
 	stoodByAt   mono.Time      // when it was last sent one
+	stoodByIn   session.Epoch  // that one's
 	standsBy    bool           // the standby edge has been sent a checkpoint
 	owedTo      session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	onceProven  func()         // see afterProof

@@ -74,6 +74,12 @@ func (p *Proxy) gathers(u *ue) bool {
 	return true
 }
 
+// gathersCheckpoint reports whether a phone's new checkpoint waits for a copy that is about to be sent. One of a new epoch cannot, since
+// the home refuses the last. Any other is taken when half of the numbers that a rescue skips are left, which last far longer than gatherFor.
+func (u *ue) gathersCheckpoint(state []byte) bool {
+	return u.standbyAt != 0 && !u.isDue && u.standsBy && phone.SessionOf(state).Epoch == u.stoodByIn
+}
+
 func (p *Proxy) tendStandby(u *ue) {
 	if u.standbyAt != 0 && p.now >= u.standbyAt {
 		u.standbyAt = 0
@@ -112,7 +118,7 @@ func (p *Proxy) sendStandby(u *ue, state []byte) {
 	if !u.standsBy {
 		p.keepOwn(u)
 	}
-	u.standsBy, u.owedTo, u.standbyAt, u.stoodByAt = true, 0, 0, p.now
+	u.standsBy, u.owedTo, u.standbyAt, u.stoodByAt, u.stoodByIn = true, 0, 0, p.now, phone.SessionOf(state).Epoch
 	m := &standby{prepare: prepare{u.standby.move, u.imsi, state, u.data}}
 	if !u.isDue {
 		m = p.seal(m, p.beam.Secret(u.id.index()))
