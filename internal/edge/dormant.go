@@ -26,6 +26,10 @@ type dormant struct {
 const lateSpread = 2 * time.Second
 
 func (e *Edge) keepDormant(event *proxy.Event) {
+	d := e.dormants[event.Session]
+	if d == nil {
+		d = new(dormant)
+	}
 	e.dropDormant(event.Session)
 	r := &e.keeper.ue
 	*r = record{}
@@ -36,7 +40,7 @@ func (e *Edge) keepDormant(event *proxy.Event) {
 	if wire.Decode(event.Data, content) != nil {
 		return // its edge has kept nothing of it yet
 	}
-	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}
+	*d = dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}
 	e.dormants[d.session] = d
 	for _, name := range d.context.names() {
 		e.dormantNames[name] = append(e.dormantNames[name], d)

@@ -134,7 +134,6 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.SetOutline(outlineOf)
 	e.setProxy(p, cfg.Topology)
 	return e, nil
 }
@@ -166,6 +165,7 @@ func blank(cfg mesh.Config, out Output) *Edge {
 
 func (e *Edge) setProxy(p *proxy.Proxy, t *federation.Topology) {
 	e.proxy, e.answerers = p, answerers{p.Records()}
+	p.SetOutline(e.appendOutline)
 	e.configure(t)
 }
 

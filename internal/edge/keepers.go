@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 )
 
@@ -112,13 +113,16 @@ func (x *context) isOutline() bool { return x.security.kamf == [32]byte{} && !x.
 // staysSealed reports whether it is the outline of a roamer, whose home can lock no key with an answer that only its partner knows.
 func (x *context) staysSealed() bool { return x.roamer && x.isOutline() }
 
-// outlineOf is a proxy.Outline.
-func outlineOf(data []byte) []byte {
-	var r record
-	if wire.Decode(data, &r) != nil {
-		return nil
+// appendOutline is a proxy.Outline. The UE may have changed since its record, and lends that only its keys.
+func (e *Edge) appendOutline(buf []byte, phone proxy.UE, data []byte) []byte {
+	r := &e.keeper.outlined
+	if *r = (record{}); wire.Decode(data, r) != nil {
+		return buf
 	}
-	return wire.Append(nil, (*outline)(&r.context))
+	if u := e.byPhone[phone]; u != nil {
+		r.context.security.borrowNASKeys(&u.security)
+	}
+	return wire.Append(buf, (*outline)(&r.context))
 }
 
 // unseal gives a rescue the whole of its copy, once the SIM has answered. It fails if a later epoch's copy has come since the challenge.

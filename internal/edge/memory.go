@@ -24,10 +24,10 @@ type keeper struct {
 	ues         []*ue
 	connections []*connection
 
-	ue         record
-	connection connectionRecord
-	self       selfRecord // as it was last put
-	coded      []byte
+	ue, outlined record
+	connection   connectionRecord
+	self         selfRecord // as it was last put
+	coded        []byte
 
 	formerTunnels uint64 // the id of the last such record
 }

@@ -86,6 +86,14 @@ func (s *security) deriveNASKeys() {
 	}
 }
 
+// borrowNASKeys spares a copy of a context their derivation, if the other still has the same ones.
+func (s *security) borrowNASKeys(from *security) {
+	if s.kamf == from.kamf && s.nea == from.nea && s.nia == from.nia {
+		from.deriveNASKeys()
+		s.kenc, s.kint = from.kenc, from.kint
+	}
+}
+
 // setKey starts a new context, with the same ngKSI and algorithms.
 func (s *security) setKey(kamf [32]byte) {
 	*s = security{kamf: kamf, ksi: s.ksi, nea: s.nea, nia: s.nia}

@@ -108,14 +108,12 @@ func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 	return p.appendWithout(rise.inDoubt, buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
 }
 
-// ProvenCheckpoint is Checkpoint for another edge.
+// ProvenCheckpoint is Checkpoint for another edge. It is valid until the next state is taken.
 func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phone(i).provenState(b.now) }
 
-// usualStateBytes is room for the state of a phone in a call, which would otherwise be copied seven times as it grew.
-const usualStateBytes = 768
-
 func (p *phone) provenState(now mono.Time) []byte {
-	return p.appendWithout(rise.open, make([]byte, 0, usualStateBytes), func(buf []byte) []byte { return p.appendState(buf, now, false) })
+	p.coded = p.appendWithout(rise.open, p.coded[:0], func(buf []byte) []byte { return p.appendState(buf, now, false) })
+	return p.coded
 }
 
 // Secret returns that of a relayed phone's epoch.

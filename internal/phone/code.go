@@ -45,11 +45,25 @@ func (p *phone) appendState(buf []byte, now mono.Time, packets bool) []byte {
 // readState returns a phone that is in no Beam yet.
 func readState(state []byte, now mono.Time) (*phone, error) {
 	p := &phone{relayed: &relayed{}, alarms: alarms{mono.Never, mono.Never}}
+	return p, p.read(state, now)
+}
+
+// readLaterState is readState for takeOver. Its phone is valid until the next.
+func (e *env) readLaterState(state []byte) (*phone, error) {
+	if e.later == nil {
+		e.later = &phone{relayed: &relayed{}}
+	}
+	p := e.later
+	*p, *p.relayed = phone{relayed: p.relayed}, relayed{}
+	return p, p.read(state, e.now)
+}
+
+func (p *phone) read(state []byte, now mono.Time) error {
 	codec := p.codeState(wire.Reader(state), now, false)
 	if codec.More() || p.id == 0 || p.address == 0 || p.epoch == 0 {
 		codec.Fail()
 	}
-	return p, codec.Err()
+	return codec.Err()
 }
 
 func (p *phone) code(c *stateCoder) {

@@ -42,6 +42,8 @@ type env struct {
 	// Scratch space.
 	unpacked [session.MTU]byte
 	note     [frame.MaxHeader + frame.MaxNote]byte
+	coded    []byte // a state for another edge
+	later    *phone // see readLaterState
 }
 
 func (e *env) clock() mono.Time { return e.now }

@@ -57,7 +57,7 @@ func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
 
 func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
-// Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
+// Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys, and is valid until the next.
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
 func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
 	p := b.at(now, i)
@@ -116,8 +116,12 @@ func (b *Beam) LastState(now mono.Time, i Index, recent bool) []byte {
 		p.lendRecent()
 	}
 	last := lastState{unproven: p.lendUnproven()}
-	last.state = p.snapshot(func() []byte { return p.appendState(make([]byte, 0, usualStateBytes), now, recent) })
-	return wire.Append(nil, &last)
+	last.state = p.snapshot(func() []byte {
+		p.coded = p.appendState(p.coded[:0], now, recent)
+		return p.coded
+	})
+	const usualRest = 32
+	return wire.Append(make([]byte, 0, len(last.state)+usualRest), &last)
 }
 
 // ForwardKept passes on what a phone had kept before it was frozen.
@@ -225,7 +229,7 @@ func (b *Beam) Restage(now mono.Time, state []byte, core session.CoreID, g *Stag
 // Refresh gives a staged phone a later state of its source's, and reports whether that is one.
 func (b *Beam) Refresh(now mono.Time, i Index, state []byte) bool {
 	p := b.at(now, i)
-	later, err := readState(state, now)
+	later, err := b.readLaterState(state)
 	if err != nil || later.id != p.id || later.epoch != p.epoch {
 		return false
 	}
@@ -324,7 +328,7 @@ func (b *Beam) Commit(now mono.Time, i Index, source session.NodeID, last []byte
 	r, askedUnder := p.relayed, p.epoch
 	var given lastState
 	sound := wire.Decode(last, &given) == nil
-	final, err := readState(given.state, now)
+	final, err := b.readLaterState(given.state)
 	whole = sound && err == nil && final.id == p.id && final.epoch >= p.epoch
 	if whole {
 		p.takeOver(final)

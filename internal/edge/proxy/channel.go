@@ -107,11 +107,9 @@ func (p *Proxy) send(to session.NodeID, m message) {
 // transmit gives the mesh an envelope and a copy of a message, and returns that copy.
 func (p *Proxy) transmit(n *neighbour, h envelope, body []byte) []byte {
 	h.taken, h.oldest, n.ackAt = n.taken, h.number == n.first, 0
-	codec := wire.Writer(append(make([]byte, 0, envelopeBytes+len(body)), formatNumbered))
+	codec := wire.Writer(append(p.envelope[:0], formatNumbered))
 	h.code(&codec)
-	msg := append(codec.Buffer(), body...)
-	p.mesh.Send(p.now, n.edge, urgent, msg)
-	return msg[len(msg)-len(body):]
+	return p.mesh.sendCopy(p.now, n.edge, codec.Buffer(), body)
 }
 
 // repeatFrom sends the unanswered messages again, from an index on. A request for a handover that is over goes as an empty message,

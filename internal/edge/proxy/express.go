@@ -14,12 +14,12 @@ import (
 
 // express sends a message in frames, and reports whether it fits one.
 func (p *Proxy) express(to session.NodeID, m message) bool {
-	coded := messages.Append([]byte{formatHandover}, m)
-	if len(coded) > maxFrame {
+	p.message = messages.Append(append(p.message[:0], formatHandover), m)
+	if len(p.message) > maxFrame {
 		return false
 	}
 	for leg := range session.Leg(2) {
-		p.carry(to, leg, coded)
+		p.carry(to, leg, p.message)
 	}
 	return true
 }

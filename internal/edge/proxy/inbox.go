@@ -120,7 +120,7 @@ func (p *Proxy) sayBusy(to session.NodeID) {
 	if n := p.neighbour(to); p.now >= n.toldBusyUntil {
 		n.toldBusyUntil = p.now.Add(busyAfter)
 		p.figures[busySaid]++
-		p.mesh.Send(p.now, to, urgent, []byte{formatBusy})
+		p.mesh.sendCopy(p.now, to, []byte{formatBusy}, nil)
 	}
 }
 

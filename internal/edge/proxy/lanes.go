@@ -31,7 +31,7 @@ type Router interface {
 // NewLane returns a Proxy that shares this one's mesh, and sends its radio datagrams with out.
 func (p *Proxy) NewLane(lane records.Lane, router Router, cfg mesh.Config, out udp.Sender, deliver Deliver) *Proxy {
 	q := blank(cfg, out, deliver)
-	p.router, q.lane, q.mesh, q.outline = router, lane, Link{q, p.mesh.mesh, p.mesh.mutex, p.mesh.laned}, p.outline
+	p.router, q.lane, q.mesh = router, lane, Link{q, p.mesh.mesh, p.mesh.mutex, p.mesh.laned}
 	return q
 }
 

@@ -22,15 +22,15 @@ type Link struct {
 	laned map[session.NodeID]bool
 }
 
-// head returns what precedes the bytes for a node.
-func (l Link) head(to session.NodeID) []byte {
+// appendHead appends what precedes the bytes for a node, which is one byte at most.
+func (l Link) appendHead(b []byte, to session.NodeID) []byte {
 	if l.p.lane == 0 || l.p.topology.CoreOfEdge(to) == 0 {
-		return nil
+		return b
 	}
-	return []byte{formatLane + byte(l.p.lane)}
+	return append(b, formatLane+byte(l.p.lane))
 }
 
-// laneIn undoes head. It returns zero for bytes that have none.
+// laneIn undoes appendHead. It returns zero for bytes that have none.
 func laneIn(b []byte) (records.Lane, []byte) {
 	if len(b) == 0 || b[0] <= formatLane || b[0] > formatLane+records.Lanes {
 		return 0, b
@@ -43,11 +43,15 @@ func (l Link) ReadsQuestions(edge session.NodeID) bool {
 	return l.laned[edge] || l.p.topology.AtLevel(level.V6)
 }
 
-// Send is the mesh's.
+// sendCopy sends another edge the bytes of an envelope and a body, and returns the copy of that body, which must not be changed.
+func (l Link) sendCopy(now mono.Time, to session.NodeID, envelope, body []byte) []byte {
+	msg := append(append(l.appendHead(make([]byte, 0, 1+len(envelope)+len(body)), to), envelope...), body...)
+	l.Send(now, to, urgent, msg)
+	return msg[len(msg)-len(body):]
+}
+
+// Send is the mesh's, for a node that is no edge.
 func (l Link) Send(now mono.Time, to session.NodeID, lane mesh.Lane, msg []byte) {
-	if head := l.head(to); head != nil {
-		msg = append(append(make([]byte, 0, len(head)+len(msg)), head...), msg...)
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.mesh.Send(now, to, lane, msg)
@@ -58,7 +62,7 @@ const maxFrame = mesh.MaxFrame - 1
 
 // Carry sends a frame, which it copies.
 func (l Link) Carry(now mono.Time, to session.NodeID, c session.Carriage, frame []byte) {
-	head := l.head(to)
+	head := l.appendHead(make([]byte, 0, 1), to)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	room := l.mesh.Carry(now, to, c, len(head)+len(frame))

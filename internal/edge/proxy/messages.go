@@ -208,7 +208,7 @@ func (m *downlink) Code(c *wire.Codec) {
 // sendOnce sends a message that a restart or a long cut may lose.
 func (p *Proxy) sendOnce(to session.NodeID, m message) {
 	p.message = messages.Append(append(p.message[:0], formatHandover), m)
-	p.mesh.Send(p.now, to, urgent, append([]byte(nil), p.message...))
+	p.mesh.sendCopy(p.now, to, nil, p.message)
 }
 
 // forward sends a packet of a frozen UE to its target, unless too much waits for that.

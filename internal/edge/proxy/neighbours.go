@@ -36,7 +36,7 @@ func (p *Proxy) say(now mono.Time, edge session.NodeID, format byte, data []byte
 		limit = maxBacklogBytes // a storm has more than the other on its way
 	}
 	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= limit {
-		p.mesh.Send(now, edge, urgent, append([]byte{format}, data...))
+		p.mesh.sendCopy(now, edge, []byte{format}, data)
 	}
 }
 

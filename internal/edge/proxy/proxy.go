@@ -131,9 +131,11 @@ type Proxy struct {
 	delivering    udp.Label // see Delivery
 	dormants      dormants
 	outline       Outline
-	lastNumbered  uint64 // see channel.go
-	state, record []byte // room for a checkpoint, and for a record
-	message       []byte // and for a message, which is then allocated once
+	lastNumbered  uint64              // see channel.go
+	state, record []byte              // room for a checkpoint, and for a record
+	message       []byte              // and for a message, which is then allocated once
+	envelope      [envelopeBytes]byte // and for what precedes that
+	sealing       sealing
 	figures       figures
 	witness       Witness
 	neighbours    []*neighbour

@@ -119,9 +119,9 @@ func (p *Proxy) sendStandby(u *ue, state []byte) {
 		p.keepOwn(u)
 	}
 	u.standsBy, u.owedTo, u.standbyAt, u.stoodByAt, u.stoodByIn = true, 0, 0, p.now, phone.SessionOf(state).Epoch
-	m := &standby{prepare: prepare{u.standby.move, u.imsi, state, u.data}}
-	if !u.isDue {
-		m = p.seal(m, p.beam.Secret(u.id.index()))
+	m := &p.sealing.message
+	if *m = (standby{prepare: prepare{u.standby.move, u.imsi, state, u.data}}); !u.isDue {
+		p.seal(u, m)
 	}
 	p.sendOnce(u.standby.target, m)
 }
