@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -21,17 +22,22 @@ const (
 
 // LeastTurn returns how long packets may now wait to share a system call and a datagram.
 func (s *Lanes) LeastTurn(now mono.Time) time.Duration {
+	if s.MovesCalls(now) {
+		return shortTurn
+	}
 	ues := 0
 	for _, l := range s.lanes {
-		if now < l.hurriesUntil {
-			return shortTurn
-		}
 		ues += len(l.residents) + len(l.dormants)
 	}
 	if s.Calls() < manyCalls && ues < manyUEs {
 		return shortTurn
 	}
 	return longTurn
+}
+
+// MovesCalls reports whether some call's handover is under way, or has only just ended.
+func (s *Lanes) MovesCalls(now mono.Time) bool {
+	return slices.ContainsFunc(s.lanes[:], func(l *lane) bool { return now < l.hurriesUntil })
 }
 
 // hurryFor follows each step of a UE's handover.

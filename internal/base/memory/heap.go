@@ -33,8 +33,9 @@ const (
 	// A process that is pressed for time, or was within pressedFor, allows at least this much garbage. A footprint's storm makes that in under 2 s.
 	pressedBytes = 192 << 20
 	pressedFor   = time.Second
-	// A roomy heap always allows this much.
-	roomyBytes = 64 << 20
+	// A roomy heap always allows roomyBytes, and putOffBytes more than it otherwise would while it is pressed.
+	roomyBytes  = 64 << 20
+	putOffBytes = 160 << 20
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )
@@ -52,24 +53,41 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
 func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	prepareHeap(ctx, hugeBytes, 1, pressedBytes, pressed)
+	prepareHeap(ctx, hugeBytes, policy{times: 1, leastIfPressed: pressedBytes}, pressed)
 }
 
 // PrepareRoomyHeap is PrepareHeap with four times the garbage, for a process that makes much.
-func PrepareRoomyHeap(ctx context.Context, hugeBytes int) {
-	prepareHeap(ctx, hugeBytes, 4, roomyBytes, func() bool { return true })
+func PrepareRoomyHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
+	prepareHeap(ctx, hugeBytes, roomy, pressed)
 }
 
-func prepareHeap(ctx context.Context, hugeBytes int, times, garbage float64, pressed func() bool) {
+// policy is how far a heap may grow between two collections.
+type policy struct {
+	times                                float64 // the usual share
+	least, leastIfPressed, moreIfPressed float64 // bytes, at mostShare
+}
+
+var roomy = policy{times: 4, least: roomyBytes, moreIfPressed: putOffBytes}
+
+// limit returns the size at which a collection starts.
+func (p policy) limit(live uint64, share float64, pressed bool) uint64 {
+	garbage := max(share*max(p.times*max(float64(live), leastLive), leastBase), share/mostShare*p.least)
+	if pressed {
+		garbage = max(garbage, share/mostShare*p.leastIfPressed) + p.moreIfPressed
+	}
+	return live + uint64(garbage)
+}
+
+func prepareHeap(ctx context.Context, hugeBytes int, p policy, pressed func() bool) {
 	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
 	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start, size, times, garbage, pressed)
+	go keepHeap(ctx, start, size, p, pressed)
 }
 
-func keepHeap(ctx context.Context, start, size uintptr, times, garbage float64, pressed func() bool) {
+func keepHeap(ctx context.Context, start, size uintptr, p policy, pressed func() bool) {
 	var pressedAt time.Time
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
@@ -80,20 +98,17 @@ func keepHeap(ctx context.Context, start, size uintptr, times, garbage float64, 
 		if pressed() {
 			pressedAt = time.Now()
 		}
-		limit := func(share float64) uint64 {
-			return live + uint64(share*max(times*max(float64(live), leastLive), leastBase))
-		}
 		calm := time.Since(pressedAt) > pressedFor
-		if held >= limit(share) && (calm || held >= live+uint64(share/mostShare*garbage)) {
+		if held >= p.limit(live, share, !calm) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
 		ahead := uint64(leastLive) // more than is allocated until the next look
-		if calm {
+		if calm && p.least == 0 {
 			ahead /= 4
 		}
-		overshoot := uint64(times-1) * min(live, leastLive) // what a process that makes much garbage allocates until the collection has ended
-		for want := min(uintptr(max(limit(mostShare), held+ahead)+overshoot), size); mapped < want; mapped += hugePageBytes {
+		overshoot := uint64(p.times-1) * min(live, leastLive) // what a process that makes much garbage allocates until the collection has ended
+		for want := min(uintptr(max(p.limit(live, mostShare, false), held+ahead)+overshoot), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

@@ -31,3 +31,12 @@ func TestABusyHeapHoldsAtMost70MBOfGarbage(t *testing.T) {
 	}
 	known.Bug(t, 1312, wrong)
 }
+
+func TestARoomyHeapPutsACollectionOffByABoundedAmount(t *testing.T) {
+	for _, live := range []uint64{0, 30 << 20, 1 << 30} {
+		calm, pressed := roomy.limit(live, mostShare, false), roomy.limit(live, mostShare, true)
+		if calm < live+roomyBytes || pressed-calm != putOffBytes {
+			t.Errorf("with %d MiB live, it collects at %d MiB, or at %d if pressed", live>>20, calm>>20, pressed>>20)
+		}
+	}
+}

@@ -32,9 +32,13 @@ type figures struct {
 
 // Health is what the loop and the gate last said of themselves. Any goroutine may read it.
 type Health struct {
-	last     atomic.Pointer[reading]  // nil while it does not serve
-	standing atomic.Pointer[standing] // nil unless it is in a pair
+	last       atomic.Pointer[reading]  // nil while it does not serve
+	standing   atomic.Pointer[standing] // nil unless it is in a pair
+	movesCalls atomic.Bool
 }
+
+// MovesCalls reports whether a call was being handed over in the loop's last turn. A collection would lengthen its gap.
+func (h *Health) MovesCalls() bool { return h.movesCalls.Load() && h.last.Load() != nil }
 
 // standing is how a member of a pair is.
 type standing struct {

@@ -123,6 +123,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.send()
 	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter
 	l.keepNames(now)
+	l.Health.movesCalls.Store(l.edge.MovesCalls(now))
 }
 
 func (l *loop) press(now mono.Time) {
