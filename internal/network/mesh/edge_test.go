@@ -126,3 +126,30 @@ func TestFramesBetweenEdgesTakeADirectLinkThatIsOnProbation(t *testing.T) {
 		}
 	}
 }
+
+// Fault 3341.
+func TestARouteThatWasLeftForAStallKeepsItsWindowUnlessItIsAtFault(t *testing.T) {
+	const large = 5 << 20
+	leftAt := mono.Time(time.Hour)
+	backAt := leftAt.Add(30 * ms)
+	for name, c := range map[string]struct {
+		meanwhile func(r *route)
+		want      int
+	}{
+		"it has lost one datagram": {func(*route) {}, large},
+		"it has been blamed":       {func(r *route) { r.blame(leftAt) }, rushWindow},
+		"it has served its term":   {func(r *route) { r.probation.endedAt = backAt }, rushWindow},
+		"it has been full":         {func(r *route) { r.fullAt = leftAt }, rushWindow},
+	} {
+		var direct, detour route
+		p := newPacer(false)
+		p.window = large
+		p.changeRoute(leftAt, &direct, &detour)
+		direct.loss.take(leftAt, 0, 0)
+		direct.loss.take(backAt, 600, 599)
+		c.meanwhile(&direct)
+		if p.changeRoute(backAt, &detour, &direct); p.window != c.want {
+			t.Errorf("when %s, its window is %d, and not %d", name, p.window, c.want)
+		}
+	}
+}

@@ -87,13 +87,15 @@ func newPacer(near bool) pacer {
 	}
 }
 
-// changeRoute starts afresh, but for the window of a route that has only just been left, and has lost nothing. That was a stall.
+// changeRoute starts afresh, but for the window of a route that has only just been left for a stall. A busy host loses the odd datagram
+// too, so that counts only if the route has been blamed for it, or has been full.
 func (p *pacer) changeRoute(now mono.Time, from, to *route) {
 	from.window, from.leftAt = p.window, now
 	p.base, p.nextBase, p.least = unmeasured, unmeasured, unmeasured
 	p.wayOut, p.nextWayOut = unmeasured, unmeasured
 	p.window = min(p.window, max(rushWindow, p.floor))
-	if within(now, to.leftAt, maxRoundTrip) && !to.loss.lately(maxRoundTrip) {
+	faulty := to.probation.on || to.probation.endedAt >= to.leftAt || to.wasFull(now) || to.wasThin(now)
+	if within(now, to.leftAt, maxRoundTrip) && (!to.loss.lately(maxRoundTrip) || !faulty) {
 		p.window = max(p.window, to.window)
 	}
 }
