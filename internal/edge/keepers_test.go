@@ -200,3 +200,20 @@ func TestAStrangerIsFoundWithNoWordToMostEdges(t *testing.T) {
 	r.require(len(asked) <= 2, "%d edges were asked, beside its own", len(asked))
 	r.requireUnbroken(p)
 }
+
+func TestAPageCostsAKeeperOneCopy(t *testing.T) {
+	r := newWideRigOf(t, rigFile(1, federation.Access{}, federationtest.Other.Core()))
+	p := r.sleepers(1, 7)[0]
+	keeper := r.under(true).site
+	_, id := r.a.KeyOfFirst()
+	kept, _ := keeper.CopyOf(id)
+	last, copies := slices.Clone(kept), 0
+	r.sendDown(p, p.Address, false)
+	for range 1000 {
+		r.wait(ms)
+		if kept, _ := keeper.CopyOf(id); !bytes.Equal(kept, last) {
+			last, copies = slices.Clone(kept), copies+1
+		}
+	}
+	r.require(len(p.down.heard) == 1 && copies == 1, "%d packets have cost %d copies", len(p.down.heard), copies)
+}

@@ -10,6 +10,28 @@ import (
 	"baton/internal/verify/nr"
 )
 
+// Fault 3340. The target takes each request at once, so it never says that it is busy.
+func TestIdleMovesWaitWhileManyAreUnderWay(t *testing.T) {
+	const crowd, most = 3400, 3072
+	r := newRigOf(t, rigFile(1, federation.Access{}, federationtest.Other.Core()), nil)
+	r.sleepers(crowd, 7)
+	r.announce(r.a, r.b, 7, 3*second, 100*ms)
+	r.wait(2900 * ms)
+	target, core := r.Topology.Node(r.b.id).Address, r.Topology.Node(federationtest.Other).Address
+	r.Drop = func(from, to netip.AddrPort) bool { return from == target && to == core }
+	begun := func() uint64 {
+		counters := map[string]uint64{}
+		r.a.Counters(counters)
+		return counters["proxy_handovers_begun"]
+	}
+	r.wait(630 * ms)
+	r.require(begun() == most, "%d moves are under way", begun())
+	r.wait(second)
+	r.require(begun() == crowd, "only %d have begun, behind those that are slow", begun())
+	r.Drop = nil
+	r.Await(5*second, "all have moved", func() bool { return r.b.count(edge.IdleMovesIn) == crowd })
+}
+
 func TestStorms(t *testing.T) { play(t, stormStories, federation.Access{}, nil) }
 
 var stormStories = []story{
