@@ -214,10 +214,13 @@ func (l *loop) takesN2() bool { return !l.stopping }
 
 // readCore takes the priority queue of the node's own socket, then a part of the ordinary one and what waits behind it.
 // It returns the time after that, as does readN3.
+//
+// The mesh's reports count both queues' datagrams together. So the priority queue is read before each part is taken: a message
+// that had come before that part's last datagram, and was still unread, would be reported as lost.
 func (l *loop) readCore(part []udp.Datagram) mono.Time {
 	now := l.readPriority()
 	if len(part) == 0 {
-		l.edge.ReadUpTo(now, nil)
+		l.edge.ReadUpTo(l.turnedAt, nil)
 	}
 	for in, began := &l.fromCore, now; len(part) > 0; {
 		in.age(now, part)
@@ -228,7 +231,7 @@ func (l *loop) readCore(part []udp.Datagram) mono.Time {
 		now, part = mono.Now(), nil
 		if len(in.unread) > 0 && l.lastTurn || (len(in.unread) > 0 || in.wasFull) && now < until {
 			part = in.Read(0, 0)
-			now = mono.Now()
+			now = l.readPriority()
 		}
 	}
 	return now
