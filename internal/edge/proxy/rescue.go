@@ -23,14 +23,10 @@ func (p *Proxy) latestCopy(id session.ID) (*dormant, *ue) {
 	}
 	p.restoreDormant(id)
 	held := p.dormants.bySession[id]
-	if held == nil {
+	if held == nil || u != nil && p.beam.Standing(u.id.index()).Epoch >= held.Value.(*dormantHead).epoch {
 		return nil, u
 	}
-	d := held.Value.(*dormant)
-	if u != nil && p.beam.Standing(u.id.index()).Epoch >= phone.SessionOf(d.State).Epoch {
-		return nil, u
-	}
-	return d, nil
+	return p.readDormant(id), nil
 }
 
 // PrefersDormant reports whether Rescue would go on from the session's dormant copy.

@@ -320,8 +320,7 @@ func (p *Proxy) restoreDormant(id session.ID) {
 	if len(p.remains.dormants) == 0 || p.dormants.bySession[id] != nil {
 		return
 	}
-	r := dormantRecord{&dormant{standby: new(standby)}, p.records.Clock()}
-	if wire.Decode(slices.Clone(p.records.Get(records.Dormant, uint64(id))), &r) == nil {
-		p.addDormant(r.dormant)
+	if d := p.readDormant(id); d != nil {
+		p.addDormant(d)
 	}
 }

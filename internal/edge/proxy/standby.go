@@ -30,10 +30,17 @@ type dormant struct {
 	at   mono.Time
 }
 
-// dormants has the latest of each session.
+// dormants lists the latest of each session. Few are ever used, so the rest of each is only in its record.
 type dormants struct {
 	bySession map[session.ID]*list.Element
-	byAge     list.List // of *dormant, oldest first
+	byAge     list.List // of *dormantHead, oldest first
+}
+
+type dormantHead struct {
+	move
+	from  session.NodeID
+	epoch session.Epoch
+	at    mono.Time
 }
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
@@ -154,14 +161,14 @@ func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
 	p.restoreDormant(m.Session)
 	held := p.dormants.bySession[m.Session]
 	if held != nil {
-		d := held.Value.(*dormant)
+		d := held.Value.(*dormantHead)
 		switch {
 		case len(m.State) == 0 && (d.from != from || d.move != m.move):
 			return
 		case len(m.State) == 0:
 			p.dropDormant(held)
 			return
-		case phone.SessionOf(m.State).Epoch < phone.SessionOf(d.State).Epoch: // it is late, from an edge that the UE has left
+		case phone.SessionOf(m.State).Epoch < d.epoch: // it is late, from an edge that the UE has left
 			return
 		}
 		p.dormants.byAge.Remove(held)
@@ -175,7 +182,7 @@ func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
 }
 
 func (p *Proxy) addDormant(d *dormant) {
-	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(d)
+	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(&dormantHead{d.move, d.from, phone.SessionOf(d.State).Epoch, d.at})
 	p.announceDormant(d)
 }
 
@@ -183,18 +190,17 @@ func (p *Proxy) announceDormant(d *dormant) {
 	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data, Sealed: d.isSealed()})
 }
 
-func (p *Proxy) dropDormant(held *list.Element) *dormant {
-	d := p.dormants.byAge.Remove(held).(*dormant)
+func (p *Proxy) dropDormant(held *list.Element) {
+	d := p.dormants.byAge.Remove(held).(*dormantHead)
 	delete(p.dormants.bySession, d.Session)
 	p.records.Delete(records.Dormant, uint64(d.Session))
 	p.events.add(Event{Kind: DormantDropped, Session: d.Session})
-	return d
 }
 
 func (p *Proxy) expireDormants() {
 	for left := timersPerFlush; left > 0 && p.dormants.byAge.Len() > 0; left-- {
 		oldest := p.dormants.byAge.Front()
-		if p.dormants.byAge.Len() <= maxDormant && p.now.Sub(oldest.Value.(*dormant).at) < dormantFor {
+		if p.dormants.byAge.Len() <= maxDormant && p.now.Sub(oldest.Value.(*dormantHead).at) < dormantFor {
 			return
 		}
 		p.dropDormant(oldest)
