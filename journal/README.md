@@ -42,6 +42,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 - **[The outside check of the release](outside-check-of-the-release.md):** what clients sent and got, against each promise.
 - **[A run on stalling machines is void](a-lab-that-can-give-a-verdict.md),** and never a pass.
 - **[Where the time goes](where-the-time-goes.md)** in the main job, on one machine and on many.
+- **[A footprint in two seconds](a-quick-storm.md)** waited for its link, and not for its loop.
 - **[What the gap waits for](what-the-gap-waits-for.md)** with standard UEs, and what is left of it.
 - **[A second reading of the release](second-reading-of-the-release.md)** looked for counter-examples to its last changes.
 - **[The manual](manual.md) is divided by its readers' jobs.** It states each limit, and [the reasons](reasons-for-the-limits.md) are kept here. [A newcomer tried it](a-newcomers-try.md).
