@@ -1091,7 +1091,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2794 | [Late acks passed for a policer, and cut a window to 256 bytes](an-edge-that-falls-behind.md#late-acks-passed-for-loss-2794) | Fixed | `TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer` |
 | 2914 | [A flood of replayed attaches at a plane with thin links drops moving calls](verdicts-of-the-release.md#the-outside-cases). It is the third part of 178. | **Open** | None |
 | 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
-| 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit). In the rig, one that answered its page and moved within the next 15 ms never heard the refusal, and waited 16 s. No UE confirms a refusal, so word from the edge that sent it would not help | Fixed: one that has answered is paged again after 1, 6 and 36 s, behind all that have not | `TestAUEThatLeavesBeforeItIsToldOfItsLostSessionIsSoonPagedAgain` |
+| 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit). In the rig, one that answered its page and moved within the next 15 ms never heard the refusal, and waited 16 s. No UE confirms a refusal, so word from the edge that sent it would not help. That fits the audit's UE, but is not shown to be its cause. One that moved just after its new registration took 15 s, and one that left a served connection unannounced took 41 s, as it does with no fault | Fixed: one that has answered is paged again after 1, 6 and 36 s, behind all that have not. `edges` has since passed once with seed 8104 | `TestAUEThatLeavesBeforeItIsToldOfItsLostSessionIsSoonPagedAgain` |
 | 2873 | An SMS came again if its UE deregistered just after a takeover or a handover. A successor or a target told the home of an RP-ACK only once it had been sent the letter again, and knew nothing of one that its predecessor was still repeating. | Fixed: the UE's context says how many parts the letter has, and the phone's state has the RP-ACK that is not yet logged | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover` |
 | 3061 | [A history had a drop of 310 ms that nobody heard](outside-check-of-the-release.md#the-repeat-that-failed), at a gateway's pause beside a takeover | **Open** | None |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | **Open** | None |
