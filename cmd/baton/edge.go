@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -66,6 +67,7 @@ func edgeCommand() *cobra.Command {
 			}
 		}
 		cpu.AskForShortSlices()
+		debug.SetGCPercent(-1) // until the heap is prepared. It doubles six times as an edge restarts, while the calls wait.
 		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return edgeNode(t, args) })
 		if err != nil {
 			return err

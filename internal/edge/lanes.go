@@ -41,6 +41,7 @@ const (
 	Carrying Step = iota
 	Signalling
 	Keeping
+	Restoring
 	Steps
 )
 
@@ -158,8 +159,9 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 	s.front.Retain(now, store)
 	s.sharePaths()
 	var lefts [records.Lanes]int
-	s.Crew.Run(Carrying, len(s.lanes), 1, func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
+	s.Crew.Run(Restoring, len(s.lanes), 1, func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
 	s.meet()
+	s.shareLoad()
 	for _, n := range lefts {
 		left += n
 	}

@@ -46,6 +46,7 @@ type shift struct {
 func newCrew(helpers int) *crew {
 	c := &crew{helpers: make([]cpu.Bell, helpers)}
 	c.present.Store(new(shift))
+	c.usual[edge.Restoring] = records.Lanes * workPerThread // it comes once, and every call waits for it
 	for i := range helpers {
 		go func() {
 			for ; !c.dismissed.Load(); c.helpers[i].Wait(time.Hour) {

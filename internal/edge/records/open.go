@@ -3,6 +3,7 @@ package records
 import (
 	"math"
 	"slices"
+	"sync"
 )
 
 // formatWord is unlike the first word of any earlier layout.
@@ -25,12 +26,26 @@ func New(m Memory, lanes ...Memory) *Store {
 
 // open may itself be cut off at any instruction.
 func (s *Store) open() {
-	for _, each := range s.all {
-		if len(each.bytes) < int(firstBlockAt) || each.word(formatAt) != formatWord || !each.replay(each.walk()) {
+	if slices.ContainsFunc(s.all, (*Store).isForeign) {
+		s.Clear()
+		return
+	}
+	segments := make([][]offset, len(s.all))
+	var walks sync.WaitGroup
+	for i, each := range s.all { // a walk changes no memory, and a new process spends most of it on page faults
+		walks.Go(func() { segments[i] = each.walk() })
+	}
+	walks.Wait()
+	for i, each := range s.all {
+		if !each.replay(segments[i]) {
 			s.Clear()
 			return
 		}
 	}
+}
+
+func (s *Store) isForeign() bool {
+	return len(s.bytes) < int(firstBlockAt) || s.word(formatAt) != formatWord
 }
 
 // Clear removes every record at once, for a member that is to become a mirror. The turns are counted anew.
