@@ -132,6 +132,7 @@ func (s witnessSocket) Flush() {
 	s.Socket.Flush()
 	for _, w := range s.witness.lanes {
 		w.nameless = slices.DeleteFunc(w.nameless, w.settle)
+		w.dropSentNotes()
 	}
 }
 
@@ -199,13 +200,16 @@ func (w *laneWitness) send(crowd int, n *note) {
 }
 
 func (w *laneWitness) keep(coded []byte) {
-	store, now := w.store, mono.Now()
-	for ; len(w.kept) > 0 && now.Sub(w.kept[0].at) > keptFor && store.Turn() > w.kept[0].turn+keptTurns; w.kept = w.kept[1:] {
-		store.Delete(records.LabNote, w.kept[0].id)
-	}
 	w.lastKept++
-	store.Put(records.LabNote, w.lastKept, coded)
-	w.kept = append(w.kept, keptNote{w.lastKept, store.Turn(), now})
+	w.store.Put(records.LabNote, w.lastKept, coded)
+	w.kept = append(w.kept, keptNote{w.lastKept, w.store.Turn(), mono.Now()})
+}
+
+// dropSentNotes leaves a successor only those that may not have left, since its calls wait while it repeats them.
+func (w *laneWitness) dropSentNotes() {
+	for ; len(w.kept) > 0 && w.store.Turn() > w.kept[0].turn+keptTurns && mono.Now().Sub(w.kept[0].at) > keptFor; w.kept = w.kept[1:] {
+		w.store.Delete(records.LabNote, w.kept[0].id)
+	}
 }
 
 // noteStream is the notes that a gNB has had from its edge.
