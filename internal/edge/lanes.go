@@ -162,6 +162,7 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 	s.Crew.Run(Restoring, len(s.lanes), 1, func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
 	s.meet()
 	s.shareLoad()
+	s.expectCalls(now)
 	for _, n := range lefts {
 		left += n
 	}

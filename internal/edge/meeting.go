@@ -391,3 +391,11 @@ func (s *Lanes) Calls() (count int) {
 	}
 	return count
 }
+
+// Carried returns how many packets the edge has taken from gNBs, and sent them.
+func (s *Lanes) Carried() (uplink, downlink uint64) {
+	for _, l := range s.lanes {
+		uplink, downlink = uplink+l.counters[UplinkPackets], downlink+l.counters[DownlinkPackets]
+	}
+	return uplink, downlink
+}

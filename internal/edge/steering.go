@@ -73,6 +73,16 @@ func (s router) LaneOf(id session.ID) records.Lane {
 	return 0
 }
 
+// expectCalls follows the restoring of calls, whose first frames would each have the front ask every lane.
+func (s *Lanes) expectCalls(now mono.Time) {
+	s.steering.forgetAt = now.Add(forgetSessionsEvery)
+	for c := range s.front.allCallers {
+		if c.sessionID != 0 {
+			s.steering.sessions.Put(c.sessionID, c.lane.number)
+		}
+	}
+}
+
 func (s router) Route(to records.Lane, a proxy.Arrival) {
 	s.lanes[to-1].arrivals = append(s.lanes[to-1].arrivals, a)
 }

@@ -90,7 +90,10 @@ func (l *loop) turn(limit mono.Time) {
 		return
 	}
 	waitsFrom := mono.Now()
-	fromCore := l.stalls.Read(&l.fromCore, notBefore, until)
+	var fromCore []udp.Datagram
+	if !l.pressure.first.uplinkFirst {
+		fromCore = l.stalls.Read(&l.fromCore, notBefore, until)
+	}
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
 		return
 	}
@@ -108,9 +111,15 @@ func (l *loop) turn(limit mono.Time) {
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
 	l.edge.LeftSteadily(l.courier.Steady())
-	now = l.readCore(fromCore)
+	if !l.pressure.first.uplinkFirst {
+		now = l.readCore(fromCore)
+	}
 	l.figures.shed += l.edge.Carry(l.readN3(now))
 	now = mono.Now()
+	if first := &l.pressure.first; first.owed {
+		uplink, downlink := l.edge.Carried()
+		first.note(now, uplink, downlink, l.n3Waits())
+	}
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {

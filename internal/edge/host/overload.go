@@ -46,6 +46,7 @@ type pressure struct {
 	lastTook       time.Duration // the packets of the last turn
 	until          mono.Time     // it is pressed until then
 	catchesUpUntil mono.Time
+	first          firstFrames
 	signalAt       mono.Time     // when signalling is next due its share
 	pieceTook      time.Duration // its last piece
 	caughtUpAt     mono.Time     // when it last had nothing left
@@ -100,9 +101,9 @@ func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited tim
 
 // visitFor returns how long a turn may stay at a socket, given the last part that it has taken there. A queue that is too long for
 // every call is first cut down: it also has the cores' answers to handovers, and the signalling that it would yield to begins more of those.
-// A successor's first frame of each call costs ten times as much as the rest, and must not keep it from the fresh ones behind.
+// So is a successor's backlog, once its calls have had their first frames.
 func (p *pressure) visitFor(now mono.Time, part []udp.Datagram) time.Duration {
-	if len(part) == 0 {
+	if len(part) == 0 || p.first.owed {
 		return packetsFor
 	}
 	switch waited := part[len(part)-1].Waited; {
