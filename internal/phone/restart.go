@@ -64,7 +64,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 	}
 	p.state, p.retryAt, p.inherited = searching, now, !from.Frozen
 	if p.inherited && p.inCall(from.TakenAt) && p.fence == p.epoch {
-		p.retryAt = b.nextCallAsksAt(now)
+		p.retryAt, p.usage.reportedAt = b.nextCallAsksAt(now), now // so its first frame brings no report
 	}
 	p.wake(p.retryAt)
 	return p.index, nil
@@ -73,10 +73,15 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 // nextCallAsksAt spreads restored calls' requests. Most need none, since their first downlink says that they are served, and
 // a footprint's requests and answers would cost as much as its voice for 50 ms.
 func (b *Beam) nextCallAsksAt(now mono.Time) mono.Time {
-	const every, within = 200 * time.Microsecond, 200 * time.Millisecond
+	const every, within = 600 * time.Microsecond, 200 * time.Millisecond
 	at := min(max(b.callsAskedTo, now), now.Add(within))
 	b.callsAskedTo = at.Add(every)
 	return at
+}
+
+// awaitsTurnToAsk reports whether a restored call's time from nextCallAsksAt is still to come. Its first report then takes that time.
+func (p *phone) awaitsTurnToAsk() bool {
+	return p.state == searching && p.inherited && p.askedAt == 0 && p.retryAt > p.now
 }
 
 // speaksUnanswered reports whether a searching phone sends its voice all the same. A restored one's core most likely still serves it. If

@@ -209,6 +209,10 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 		p.forgetLateVoice()
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
+	reportBy, unasked := p.now, !resumed && p.awaitsTurnToAsk()
+	if unasked {
+		reportBy = p.retryAt
+	}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
 	if p.renounced {
 		p.awaitLogging()
@@ -228,7 +232,7 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 	if e.Kind == Attached {
 		p.askForGateway()
 	}
-	if !ticketed { // or they have gone with the ticket
+	if !ticketed && !unasked { // or they have gone with the ticket, or to a core that had never stopped serving
 		p.repeat(p.leftAt.Add(-overtaking))
 	}
 	p.offerGuests(p.node)
@@ -237,7 +241,7 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 	p.takeKept()
 	p.tellWait()
 	p.records.hurry(p.now)
-	p.usage.reportOnArrival(p, ticketed && !e.Resumed)
+	p.usage.reportOnArrival(p, ticketed && !e.Resumed, reportBy)
 	p.plan()
 	p.prepare()
 	p.step()

@@ -192,11 +192,15 @@ func (u *usageReporter) overdue(host usageHost) bool {
 	return u.hasUnsaved() && u.savedBy != 0 && host.clock() >= u.savedBy && !host.awaitsVerdict()
 }
 
-// reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.
-func (u *usageReporter) reportOnArrival(host usageHost, ticketed bool) {
+// reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing,
+// so that is told by some time.
+func (u *usageReporter) reportOnArrival(host usageHost, ticketed bool, by mono.Time) {
 	u.savedBy = 0
 	if !ticketed && u.hasUnsaved() {
-		u.savedBy = host.clock()
+		u.savedBy = by
+	}
+	if u.savedBy > host.clock() {
+		u.reportBy(host, by)
 	}
 	u.reportSoon(host)
 }
