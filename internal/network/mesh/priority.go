@@ -33,9 +33,18 @@ func classOf(datagram []byte) class { return class(datagram[1] & classMask) }
 func (c class) index() int     { return int(c / udp.Priority) }
 func (c class) mark() udp.Mark { return udp.Mark(c & udp.MarkMask) }
 
-// classFor returns the class of a bundle that leaves with that mark. The previous release would reject one that has priority.
+// classFor returns the class of a bundle that leaves with that mark.
 func (m *Mesh) classFor(b *bundle, mark udp.Mark) class {
-	if b.frames == 0 && m.chart.topology.AtLevel(level.V6) {
+	if b.frames == 0 {
+		return m.withPriority(mark)
+	}
+	return class(mark)
+}
+
+// withPriority is also for a welcome: a node that has just started has a backlog, and no message passes that until it has keys.
+// The previous release would reject a datagram that has priority.
+func (m *Mesh) withPriority(mark udp.Mark) class {
+	if m.chart.topology.AtLevel(level.V6) {
 		return class(mark) | udp.Priority
 	}
 	return class(mark)

@@ -54,6 +54,20 @@ func TestMessagesPassTheFramesThatWaitForAPeer(t *testing.T) {
 	}
 }
 
+// Bug 3140.
+func TestANodeThatStartsBehindHasItsKeysWithinARoundTrip(t *testing.T) {
+	t.Parallel()
+	n, a, b := pair(t, 1)
+
+	b.hasPriority, b.behind = true, 200*ms
+	got := false
+	a.onMessage = func(session.NodeID, []byte) { got = true }
+	b.send(a, Urgent, []byte{1})
+	if n.run(4 * n.feeder); !got {
+		t.Error("its message has not come")
+	}
+}
+
 func TestFramesThatMessagesHaveOvertakenAreNotReportedLost(t *testing.T) {
 	t.Parallel()
 	n, a, b := pair(t, 1)
