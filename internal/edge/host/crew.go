@@ -19,6 +19,8 @@ const (
 	workPerThread, workInHaste = 400 * time.Microsecond, 100 * time.Microsecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
 	lingerFor = 200 * time.Microsecond
+	// firstFrameTakes is how long a lane needs for that of a call which it has restored.
+	firstFrameTakes = 10 * time.Microsecond
 	// uesPerLane is about what one loop can move in a second.
 	uesPerLane = 4096
 )
@@ -46,7 +48,7 @@ type shift struct {
 func newCrew(helpers int) *crew {
 	c := &crew{helpers: make([]cpu.Bell, helpers)}
 	c.present.Store(new(shift))
-	c.usual[edge.Restoring] = records.Lanes * workPerThread // it comes once, and every call waits for it
+	c.usual[edge.Restoring], c.usual[edge.Carrying] = records.Lanes*workPerThread, firstFrameTakes // every call waits for the first of each
 	for i := range helpers {
 		go func() {
 			for ; !c.dismissed.Load(); c.helpers[i].Wait(time.Hour) {

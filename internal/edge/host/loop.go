@@ -91,7 +91,8 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	waitsFrom := mono.Now()
 	var fromCore []udp.Datagram
-	if !l.pressure.first.uplinkFirst {
+	reads := l.pressure.first.owed
+	if reads != uplink {
 		fromCore = l.stalls.Read(&l.fromCore, notBefore, until)
 	}
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
@@ -111,15 +112,14 @@ func (l *loop) turn(limit mono.Time) {
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
 	l.edge.LeftSteadily(l.courier.Steady())
-	if !l.pressure.first.uplinkFirst {
+	if reads != uplink {
 		now = l.readCore(fromCore)
 	}
-	l.figures.shed += l.edge.Carry(l.readN3(now))
-	now = mono.Now()
-	if first := &l.pressure.first; first.owed {
-		uplink, downlink := l.edge.Carried()
-		first.note(now, uplink, downlink, l.n3Waits())
+	if reads != downlink {
+		now = l.readN3(now)
 	}
+	l.figures.shed += l.edge.Carry(now)
+	now = mono.Now()
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
@@ -131,6 +131,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.signal(now, l.figures.late > late)
 	l.send()
 	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter
+	l.noteFirstFrames(now)
 	l.keepNames(now)
 	l.Health.movesCalls.Store(l.edge.MovesCalls(now))
 }
@@ -189,7 +190,7 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 		l.edge.Behind(now)
 	}
 	crowded := now.Sub(l.turnedAt) >= yieldAfter
-	if crowded && !l.pressure.owesSignalling(now) {
+	if crowded && (!l.pressure.owesSignalling(now) || l.pressure.first.owed == uplink) {
 		l.signalPiece(now, 0)
 		return
 	}

@@ -103,7 +103,7 @@ func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited tim
 // every call is first cut down: it also has the cores' answers to handovers, and the signalling that it would yield to begins more of those.
 // So is a successor's backlog, once its calls have had their first frames.
 func (p *pressure) visitFor(now mono.Time, part []udp.Datagram) time.Duration {
-	if len(part) == 0 || p.first.owed {
+	if len(part) == 0 || p.first.owed != bothWays {
 		return packetsFor
 	}
 	switch waited := part[len(part)-1].Waited; {

@@ -65,7 +65,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	if now := mono.Now(); now.Sub(retainedAt) >= longRetain || l.edge.Calls() >= manyCalls {
 		l.press(now)
 		l.pressure.catchesUpUntil = now.Add(catchUpFor)
-		l.pressure.first = beginFirstFrames(now, l.edge.Calls())
+		l.pressure.first = firstFrames{owed: uplink, calls: uint64(l.edge.Calls()), since: now}
 	}
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
