@@ -64,7 +64,8 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 	}
 	p.state, p.retryAt, p.inherited = searching, now, !from.Frozen
 	if p.inherited && p.inCall(from.TakenAt) && p.fence == p.epoch {
-		p.retryAt, p.usage.reportedAt = b.nextCallAsksAt(now), now // so its first frame brings no report
+		p.retryAt = b.nextCallAsksAt(now)
+		p.usage.inheritCall(now)
 	}
 	p.wake(p.retryAt)
 	return p.index, nil

@@ -96,6 +96,9 @@ func (u *usageReporter) nextNumber() uint32 {
 // skipNumbers leaves so many numbers to another process that may have had this phone's state.
 func (u *usageReporter) skipNumbers(n uint32) { u.reports += n }
 
+// inheritCall keeps a restored call's first frame from being taken for the beginning of one, which is reported at once.
+func (u *usageReporter) inheritCall(now mono.Time) { u.reportedAt = now }
+
 // takeOut removes and returns the phone's own counts of the sessions of some homes.
 func (u *usageReporter) takeOut(ofHome func(session.ShardID) bool) (taken []session.Count) {
 	u.counts = slices.DeleteFunc(u.counts, func(n *count) bool {
