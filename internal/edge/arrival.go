@@ -56,7 +56,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 		return
 	}
 	c := e.newConnection(g, u)
-	c.secured = true
+	c.secured, c.forwardedDirectly = true, request.direct
 	u.arrival = &arrival{conn: c}
 	e.hurryFor(u)
 	e.awaitArrival(u)

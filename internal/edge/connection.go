@@ -47,6 +47,8 @@ type connection struct {
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
 	inflow     *inflow     // there, while some may come
+	// forwardedDirectly says that they come there straight from the source's gNB.
+	forwardedDirectly bool
 
 	touched bool // its record may have changed
 	closed  bool
@@ -127,7 +129,7 @@ func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
-	case e.mayBeForwardedMore(c): // it has paid for what is still to be forwarded. Its other downlink goes on meanwhile.
+	case c.mayBeForwardedMore(): // it has paid for what is still to be forwarded. Its other downlink goes on meanwhile.
 		e.after(&c.releaseAt, lastPacketWait, func() { e.releaseRequested(c, cause) })
 	case e.isTalking(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
 		e.releaseIfQuiet(c)

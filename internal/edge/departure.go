@@ -93,7 +93,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
-	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container}
+	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container, direct: m.DirectForwarding}
 	if u.departure.local {
 		e.prepare(u, request)
 		return

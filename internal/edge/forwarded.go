@@ -22,7 +22,6 @@ const forwardedWithin, forwardedAtMost = 2 * time.Second, 10 * time.Second
 type inflow struct {
 	sessions [session.NetworkCount]inflowTunnel
 	unmarked session.Networks // whose end markers have yet to come
-	relayed  bool             // something has come through the edges
 	since    mono.Time
 	timer    timer
 }
@@ -68,10 +67,8 @@ func (e *Edge) endInflowIn(c *connection, d time.Duration) {
 	})
 }
 
-// mayBeForwardedMore is false if the gNBs forward directly, once the source has answered the commit. What it had passed on has come by then.
-func (e *Edge) mayBeForwardedMore(c *connection) bool {
-	return c.inflow != nil && (c.inflow.relayed || e.proxy.AwaitsSource(c.phone))
-}
+// mayBeForwardedMore reports whether the edges may still bring a connection some.
+func (c *connection) mayBeForwardedMore() bool { return c.inflow != nil && !c.forwardedDirectly }
 
 func (e *Edge) endInflow(c *connection) {
 	if c.inflow == nil {
@@ -90,9 +87,6 @@ func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
 	m, ok := gtpu.Parse(note.datagram)
 	if !ok || c == nil || !slices.ContainsFunc(c.forwards, func(t n2.Tunnel) bool { return t.TEID == note.teid }) {
 		return
-	}
-	if c.inflow != nil {
-		c.inflow.relayed = true
 	}
 	switch n, awaited := c.inflow.find(note.teid); {
 	case !awaited:

@@ -232,3 +232,37 @@ func TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket(t *testing.T) {
 	r.requireBilledAsHeard(p)
 	r.require(len(p.down.heard) == 2, "it has heard %d packets", len(p.down.heard))
 }
+
+// Bug 3041. The source has answered the commit, and has yet to read the packet.
+func TestAnInactiveUEIsNotReleasedAheadOfItsFirstForwardedPacket(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	r.ping(p)
+	r.strand(p, r.b1, false)
+	r.a.blindUntil = r.Now().Add(450 * ms)
+	r.wait(200 * ms)
+	r.b1.Release(p.UE)
+	r.Await(2*second, "the UE is released", func() bool { return r.b1.Connections() == 0 })
+	r.requireBilledAsHeard(p)
+	r.require(len(p.down.heard) == 2, "it has heard %d packets", len(p.down.heard))
+}
+
+// Bug 3041. Even the room that is kept for such packets can run out.
+func TestAForwardedPacketThatTheSourcesSocketDropsIsNotBilled(t *testing.T) {
+	for name, late := range map[string]time.Duration{"it hears of that at once": 2 * ms, "or when the UE has arrived": 300 * ms} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.ping(p)
+			r.strand(p, r.b1, false)
+			r.a.blindUntil = r.Now().Add(late)
+			r.wait(late - ms/10)
+			r.a.backlog = r.a.backlog[1:]
+			r.a.N3Overflowed()
+			r.requireBilledAsHeard(p)
+			r.require(len(p.down.heard) == 1, "it has heard %d packets", len(p.down.heard))
+		})
+	}
+}

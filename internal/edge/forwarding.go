@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -66,7 +67,7 @@ func (e *Edge) openRelay(c *connection, u *ue, sessions []n2.SessionForwarding) 
 		return sessions
 	}
 	through := func(t n2.Tunnel) n2.Tunnel {
-		here := e.newTEID(c)
+		here := e.newTEID(c, gtpu.Forwarding)
 		r.tunnels = append(r.tunnels, relayed{here: here, there: t.TEID})
 		return n2.Tunnel{Addr: e.network.n3, TEID: here}
 	}
@@ -133,6 +134,25 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	e.touchConn(c)
 	if c.ue == nil && !slices.ContainsFunc(tunnels, func(t relayed) bool { return !t.ended }) {
 		e.release(c, n2.SuccessfulHandover)
+	}
+}
+
+// writeOffLeavers follows the loss of datagrams that may have been forwarded packets. Nothing tells which unproven ones those were.
+func (e *Edge) writeOffLeavers() {
+	var sources []*connection
+	for _, c := range e.byDownlink {
+		if c.handedOver || c.relay != nil && len(c.relay.tunnels) > 0 {
+			sources = append(sources, c)
+		}
+	}
+	slices.SortFunc(sources, func(a, b *connection) int { return cmp.Compare(a.AMF, b.AMF) })
+	for _, c := range sources {
+		e.proxy.WriteOff(e.now, c.phone, &c.gnb.path.Path, c.gnb.path.usedIn)
+	}
+	for _, g := range e.gnbs {
+		for _, t := range g.path.former {
+			e.proxy.WriteOff(e.now, t.phone, &g.path.Path, t.round)
+		}
 	}
 }
 

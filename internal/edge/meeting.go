@@ -260,7 +260,7 @@ func (e *Edge) sharers() time.Duration {
 // The rest is what a host tells all lanes, or asks of them. Each is an Edge's or a Proxy's.
 
 // N3Overflowed is an Edge's.
-func (s *Lanes) N3Overflowed() { s.front.N3Overflowed() }
+func (s *Lanes) N3Overflowed() { s.all(s.now, (*Edge).N3Overflowed) }
 
 // PacketsTook is an Edge's. The front keeps one budget for all lanes.
 func (s *Lanes) PacketsTook(now mono.Time, took time.Duration) {

@@ -21,6 +21,7 @@ type requestNote struct {
 	container []byte
 	// coveredFor is what is left of the window in which the UE moves, or zero. So long the source's core is its refuge.
 	coveredFor time.Duration
+	direct     bool // forwarded packets go straight from gNB to gNB
 }
 
 // readyNote says that the gNB is prepared.
@@ -139,6 +140,7 @@ func (n *requestNote) Code(c *wire.Codec) {
 	codeCause(c, &n.cause)
 	c.Bytes(&n.container)
 	wire.Int(c, &n.coveredFor)
+	c.Bool(&n.direct)
 }
 
 func (n *readyNote) Code(c *wire.Codec) {

@@ -195,10 +195,11 @@ func (e *Edge) discardWaiting(u *ue, which session.Networks) {
 }
 
 // newTEID draws the name of a tunnel that ends here. It is random, since it and the gNB's address are all that guard the tunnel.
-func (e *Edge) newTEID(c *connection) n2.TEID {
+// kind is gtpu.Forwarding or zero.
+func (e *Edge) newTEID(c *connection, kind uint32) n2.TEID {
 	var teid n2.TEID
 	for teid == 0 || e.withTunnel(teid) != nil {
-		teid = n2.TEID(e.inLane(e.random()))
+		teid = n2.TEID(e.inLane(e.random())&^gtpu.Forwarding | kind)
 	}
 	e.tunnels.Put(teid, c)
 	return teid

@@ -274,8 +274,9 @@ func (e *Edge) takeAnswer(g *gnb, round uint64, byEcho bool) {
 	e.trustPath(g)
 }
 
-// N3Overflowed says that the edge's own socket has dropped datagrams, before any later one is given to FromGNBs.
+// N3Overflowed says that the edge's own socket has dropped some gtpu.Evidence, before any later one is given to FromGNBs.
 func (e *Edge) N3Overflowed() {
+	e.writeOffLeavers()
 	for _, g := range e.gnbs {
 		if !g.path.down {
 			g.path.overflowIn = g.path.Asked

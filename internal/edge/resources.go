@@ -15,7 +15,7 @@ import (
 // openTunnel opens the uplink of a UE's session on a connection, and returns what its gNB is to be asked for.
 func (e *Edge) openTunnel(c *connection, u *ue, n session.Network) n2.SessionSetup {
 	s := &u.sessions[n]
-	c.tunnels[n], c.phone = tunnel{teid: e.newTEID(c), address: s.address}, u.phone
+	c.tunnels[n], c.phone = tunnel{teid: e.newTEID(c, 0), address: s.address}, u.phone
 	return n2.SessionSetup{
 		ID: s.id, Slice: e.network.slice, BitsPerS: s.bitsPerS, Flows: s.flows, QoS: s.qos(n),
 		Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.tunnels[n].teid},

@@ -7,4 +7,8 @@ func (c *Conn) IgnoreMarks() { c.MarkBy(func([]byte) Mark { return MarkNone }) }
 func (c *Conn) MarkBy(markOf func(datagram []byte) Mark) { c.out.markOf = markOf }
 
 // WatchSocket has another socket's arrivals wake this one, so that one goroutine can read both.
-func (c *Conn) WatchSocket(other *Conn) { c.Watch(other.fd) }
+func (c *Conn) WatchSocket(other *Conn) {
+	for _, fd := range other.Sockets() {
+		c.Watch(fd)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/base/mono"
 )
 
 // Priority is the bit of a datagram's second byte that asks its receiver to read it ahead of users' packets. Unlike a Mark, it means
@@ -22,8 +24,10 @@ type PriorityQueue interface {
 	ReadPriority() []Datagram
 }
 
-// steering is a classic BPF program. It is given a datagram's payload, and returns which of the two sockets is to have it.
-var steering = [...]unix.SockFilter{
+// Steering is a classic BPF program. It is given the payload of a datagram, or those of a whole run, and returns 1 for the priority queue or else 0.
+type Steering []unix.SockFilter
+
+var byPriorityBit = Steering{
 	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 1},
 	{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: Priority},
 	{Code: unix.BPF_ALU | unix.BPF_RSH | unix.BPF_K, K: priorityShift},
@@ -31,9 +35,12 @@ var steering = [...]unix.SockFilter{
 }
 
 // OpenPriorityQueue gives the datagrams that have Priority a kernel buffer of their own, so that no flood of others delays or displaces them.
+func (c *Conn) OpenPriorityQueue() error { return c.OpenQueueFor(byPriorityBit) }
+
+// OpenQueueFor is OpenPriorityQueue for another protocol's datagrams.
 //
-// That is a second socket at the same address. Listen binds without SO_REUSEPORT, so it still fails in any other process.
-func (c *Conn) OpenPriorityQueue() error {
+// The queue is a second socket at the same address. Listen binds without SO_REUSEPORT, so it still fails in any other process.
+func (c *Conn) OpenQueueFor(steering Steering) error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open a priority queue at UDP %v: %w", c.local, err)
@@ -58,3 +65,9 @@ func (c *Conn) ReadPriority() []Datagram {
 	}
 	return c.priority.receive(c.priorityFD)
 }
+
+// PriorityReadAt is ReadAt for ReadPriority.
+func (c *Conn) PriorityReadAt() mono.Time { return c.priority.readAt }
+
+// PriorityOverflows counts the times that the kernel has had no room in that queue, before the latest datagram that has been read there. It wraps.
+func (c *Conn) PriorityOverflows() uint32 { return c.priority.overflows }

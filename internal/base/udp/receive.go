@@ -84,9 +84,6 @@ func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
 // Backlog reports whether the last Read probably left datagrams waiting.
 func (c *Conn) Backlog() bool { return c.in.backlog }
 
-// Overflows counts the times that the kernel has had no room for an arrival, before the latest one that has been read. It wraps.
-func (c *Conn) Overflows() uint32 { return c.in.overflows }
-
 // ReadAt returns the time up to which the last Read counted Datagram.Waited.
 func (c *Conn) ReadAt() mono.Time { return c.in.readAt }
 

@@ -20,6 +20,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/edge/gtpu"
 	"baton/internal/edge/sctp"
 	"baton/internal/edge/sctp/assoc"
 )
@@ -59,7 +60,7 @@ type Config struct {
 
 // Set is one member's hold on the addresses. Use its sockets only between Take and Leave. It is for one goroutine, but for SendN2 and Answer.
 type Set struct {
-	Core, N3 *udp.Conn // Core has its priority queue open, and its Read is woken by the other two
+	Core, N3 *udp.Conn // with their priority queues open. Core's Read is woken by the other two.
 
 	n2        *sctp.Link
 	tape      *tape
@@ -112,7 +113,10 @@ func (s *Set) openUDP(c Config) (err error) {
 				return nil, err
 			}
 		}
-		if s.N3, err = listen(c.N3); err != nil {
+		if s.N3, err = listen(c.N3); err == nil {
+			err = s.N3.OpenQueueFor(gtpu.Evidence())
+		}
+		if err != nil {
 			return nil, fmt.Errorf("N3: %w", err)
 		}
 		return append(s.N3.Sockets(), s.Core.Sockets()...), nil
@@ -124,8 +128,8 @@ func (s *Set) openUDP(c Config) (err error) {
 	if s.udpHold, err = takeHold(fmt.Sprint(c.Owner, c.Core, c.N3), nil, open); err != nil || s.N3 != nil {
 		return err
 	}
-	if s.N3, err = udp.Adopt(s.udpHold.sockets[:1]); err == nil {
-		s.Core, err = udp.Adopt(s.udpHold.sockets[1:])
+	if s.N3, err = udp.Adopt(s.udpHold.sockets[:2]); err == nil {
+		s.Core, err = udp.Adopt(s.udpHold.sockets[2:])
 	}
 	return err
 }

@@ -26,6 +26,7 @@ func (l *link) passOn(core, n3 *udp.Conn) {
 		settled := !slices.ContainsFunc(l.speakers, func(s *speaker) bool { return !s.lostFor(settleFor) })
 		l.forward(core.LocalAddr(), core.ReadPriority)
 		l.forward(core.LocalAddr(), func() []udp.Datagram { return core.Read(0, 0) })
+		l.forward(n3.LocalAddr(), n3.ReadPriority)
 		l.forward(n3.LocalAddr(), func() []udp.Datagram { return n3.Read(0, 0) })
 		if settled {
 			return

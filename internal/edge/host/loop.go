@@ -49,6 +49,7 @@ type loop struct {
 	stalls  flight.Loop
 
 	fromCore, fromGNBs intake
+	n3Queues           n3Queues
 	n3Overflows        uint32
 
 	gate  *gate // nil unless it is in a pair
@@ -259,14 +260,20 @@ func (l *loop) readPriority() (now mono.Time) {
 
 func (l *loop) readN3(now mono.Time) mono.Time {
 	for in, began, more := &l.fromGNBs, now, true; more; {
+		if l.gate != nil && len(in.unread) == 0 && !l.gate.isOpen(0) { // it was paused in this turn, and the socket may be its successor's
+			break
+		}
 		part := in.Read(0, 0)
-		now = max(now, l.n3.ReadAt())
+		if l.lastTurn && len(in.unread) == 0 && len(l.n3Queues.held) > 0 {
+			in.unread = l.n3Queues.rest()
+		}
+		now = max(now, l.n3Queues.ReadAt())
 		in.age(now, part)
 		for i := 0; i < len(part) && part[i].Waited >= lateAfter; i++ {
 			l.figures.late++
 			l.waited = max(l.waited, part[i].Waited)
 		}
-		if count := l.n3.Overflows(); count != l.n3Overflows {
+		if count := l.n3.PriorityOverflows(); count != l.n3Overflows {
 			l.n3Overflows = count
 			l.edge.N3Overflowed()
 		}
@@ -277,7 +284,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 	return now
 }
 
-func (l *loop) n3Waits() bool { return len(l.fromGNBs.unread) > 0 || l.n3.Backlog() }
+func (l *loop) n3Waits() bool { return len(l.fromGNBs.unread) > 0 || l.n3Queues.Backlog() }
 
 // N3 implements edge.Output.
 func (l *loop) N3(to netip.AddrPort, datagram []byte) {

@@ -52,7 +52,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	proxy.NoteUnsentTurns(store)
 	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
-	l.fromCore.socket, l.fromGNBs.socket = p.core, l.n3
+	l.fromCore.socket, l.fromGNBs.socket, l.n3Queues.socket = p.core, &l.n3Queues, p.addresses.N3
 	l.edge.EachLane(func(lane records.Lane, of *proxy.Proxy, n3 udp.Sender) { p.lab.Watch(lane, of, store.Lane(lane), n3) })
 	tookOver := g != nil && g.tookOver
 	if !tookOver { // a mirror's own list is of some earlier time
@@ -76,7 +76,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	for ctx.Err() == nil && !l.deposed() {
 		l.turn(mono.Never)
 	}
-	if l.lastTurn = true; len(l.fromCore.unread)+len(l.fromGNBs.unread) > 0 && !l.deposed() {
+	if l.lastTurn = true; len(l.fromCore.unread)+len(l.fromGNBs.unread)+len(l.n3Queues.held) > 0 && !l.deposed() {
 		l.turn(0)
 	}
 	if g != nil {

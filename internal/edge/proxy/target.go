@@ -267,9 +267,6 @@ func (p *Proxy) HearsSource(id UE) bool {
 	return u != nil && u.arrival != nil
 }
 
-// AwaitsSource reports whether that edge has yet to answer the word of the commit.
-func (p *Proxy) AwaitsSource(id UE) bool { return p.HearsSource(id) && !p.find(id).arrival.answered }
-
 // tendArrival forgets one that is over.
 func (p *Proxy) tendArrival(u *ue) {
 	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {
