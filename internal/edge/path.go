@@ -56,6 +56,7 @@ type path struct {
 	answeredIn uint64        // the latest round whose request was answered, with none before it still awaited
 	latest     uint64        // the latest whose request was answered at all
 	overflowIn uint64        // the latest whose answer the edge's own socket may have dropped
+	numbered   uint64        // how many requests earlier processes had made, whose answers may still come
 	early      []earlyAnswer // those beyond answeredIn, by round
 	former     []formerTunnel
 	orphans    orphans
@@ -95,8 +96,8 @@ func (b *backoff) due(now mono.Time) bool {
 // the number can be read in either byte order: OpenAirInterface's gNB swaps the octets in its Echo Response.
 const roundsPerLap = 1 << 14
 
-func sequenceOf(round uint64) uint16 {
-	n := uint16(round % roundsPerLap)
+func (p *path) sequenceOf(round uint64) uint16 {
+	n := uint16((p.numbered + round) % roundsPerLap)
 	return n>>7<<8 | 0x80 | n&0x7f
 }
 
@@ -105,9 +106,9 @@ func (p *path) roundOf(sequence uint16) (round uint64, awaited bool) {
 	if sequence&0x8000 != 0 {
 		sequence = bits.ReverseBytes16(sequence)
 	}
-	later := (p.Asked - uint64(sequence>>8<<7|sequence&0x7f)) % roundsPerLap
+	later := (p.numbered + p.Asked - uint64(sequence>>8<<7|sequence&0x7f)) % roundsPerLap
 	round = p.Asked - later
-	return round, sequence == sequenceOf(round) && later < p.Asked-p.answeredIn
+	return round, sequence == p.sequenceOf(round) && later < p.Asked-p.answeredIn
 }
 
 // owes reports whether the gNB has been sent packets that are neither proven nor written off.
@@ -200,9 +201,10 @@ func (e *Edge) echo(g *gnb) {
 		e.endTrial(g)
 	}
 	p.Asked++
-	e.sendEcho(g, sequenceOf(p.Asked))
+	e.answerers.noteRounds(g)
+	e.sendEcho(g, p.sequenceOf(p.Asked))
 	if (p.Asked > 1 || p.Answers) && !p.echoes && (p.used || p.owes() || l.isOnTrial()) || p.down && p.misses > 2*missesAllowed {
-		e.sendStray(g, sequenceOf(p.Asked))
+		e.sendStray(g, p.sequenceOf(p.Asked))
 	}
 	// What a limit excuses is counted in requests, so those keep their pace until one is answered.
 	if l.isOnTrial() || l.excused > 0 && p.latest < p.usedIn && !p.down {
@@ -338,7 +340,7 @@ func (e *Edge) settlePath(g *gnb) {
 	}
 	p.early = slices.Delete(p.early, 0, taken)
 	e.forgetSettledTunnels(p)
-	e.answerers.noteSettled(g)
+	e.answerers.noteRounds(g)
 }
 
 // writeOff takes the unsettled rounds up to one off every bill.
@@ -351,7 +353,7 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 	}
 	p.Settled = max(p.Settled, round)
 	e.forgetSettledTunnels(p)
-	e.answerers.noteSettled(g)
+	e.answerers.noteRounds(g)
 }
 
 // leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
