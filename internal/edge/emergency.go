@@ -78,7 +78,7 @@ func (e *Edge) drawStandIn(d *draw) (imsi session.IMSI) {
 // registerAfresh gives a known UE's connection to a new registration.
 func (e *Edge) registerAfresh(u *ue, m *nas.RegReq) {
 	c := u.conn
-	e.leaveGNB(u)
+	e.leaveSession(u)
 	e.smf.dropSessions(u, session.AllNetworks)
 	u.conn, c.ue = nil, nil
 	e.forget(u)

@@ -76,7 +76,7 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	switch {
 	case u != nil && startsAfresh:
 		// The UE may have begun to register under another edge, which will end this session. Only a later attach overtakes that one.
-		e.leaveGNB(u)
+		e.leaveSession(u)
 		e.forget(u)
 		e.stranger(c, m)
 	case u != nil:

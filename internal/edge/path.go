@@ -356,8 +356,15 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 	e.answerers.noteRounds(g)
 }
 
-// leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
+// leaveGNB precedes a UE's going on elsewhere. If its last gNB is down, that may only have stalled, and can still prove its packets.
 func (e *Edge) leaveGNB(u *ue) {
+	if u.hasPhone {
+		e.proxy.FreeCredit(e.now, u.phone)
+	}
+}
+
+// leaveSession precedes its going on in another session, which needs the last one's counts.
+func (e *Edge) leaveSession(u *ue) {
 	if g := u.lastGNB; g != nil && g.path.InDoubt && u.hasPhone {
 		e.proxy.WriteOff(e.now, u.phone, &g.path.Path, g.path.usedIn)
 	}

@@ -230,6 +230,18 @@ func (b *Beam) WriteOff(now mono.Time, i Index, path *Path, round uint64) {
 	b.at(now, i).writeOff(func(r rise) bool { return r.path == path && r.round <= round && !r.proven() })
 }
 
+// doubtLasts is how many times as long a path can stay in doubt as it took to come into it.
+const doubtLasts = 16
+
+// FreeCredit writes off the bytes that are in doubt, if a phone that goes on at their pace could need their credit before they are decided.
+func (b *Beam) FreeCredit(now mono.Time, i Index) { b.at(now, i).freeCredit() }
+
+func (p *phone) freeCredit() {
+	if !p.wallet.covers(doubtLasts * p.unprovenSpend()) {
+		p.writeOff(rise.inDoubt)
+	}
+}
+
 func (p *phone) writeOff(lost func(rise) bool) {
 	p.relayed.unproven.noteLost(lost)
 	p.writeOffParts(func(r rise) uint64 {

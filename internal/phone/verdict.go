@@ -70,9 +70,9 @@ func (l *lastState) Code(c *wire.Codec) {
 	wire.List(c, &l.unproven, (*session.Count).Code)
 }
 
-// lendUnproven begins the verdict on a frozen phone's unproven bytes, and lists them. Those that are in doubt are written off now.
+// lendUnproven begins the verdict on a frozen phone's unproven bytes, and lists them.
 func (p *phone) lendUnproven() (listed []session.Count) {
-	p.writeOff(rise.inDoubt)
+	p.freeCredit()
 	u := &p.relayed.unproven
 	u.rises = slices.DeleteFunc(u.rises, rise.proven)
 	u.lent, u.lost = slices.Clone(u.rises), make(Verdict, len(u.rises))
@@ -84,11 +84,11 @@ func (p *phone) lendUnproven() (listed []session.Count) {
 }
 
 // Verdict returns the verdict on a phone's last state, and reports whether it is final. It is empty if that state needed none.
-// With hurry it first writes off the bytes that are in doubt, which a gNB that had only stalled could still prove.
-func (b *Beam) Verdict(now mono.Time, i Index, hurry bool) (v Verdict, final bool) {
+// If the phone has left, it first does as FreeCredit.
+func (b *Beam) Verdict(now mono.Time, i Index, hasLeft bool) (v Verdict, final bool) {
 	p := b.at(now, i)
-	if hurry {
-		p.writeOff(rise.inDoubt)
+	if hasLeft {
+		p.freeCredit()
 	}
 	u := &p.relayed.unproven
 	for at, r := range u.lent {

@@ -29,6 +29,13 @@ func (p *Proxy) WriteOff(now mono.Time, id UE, path *Path, round uint64) {
 	}
 }
 
+// FreeCredit writes off a UE's bytes that are in doubt, if it could need their credit before their path is decided.
+func (p *Proxy) FreeCredit(now mono.Time, id UE) {
+	if p.at(now, id) != nil {
+		p.beam.FreeCredit(now, id.index())
+	}
+}
+
 // WriteOffPacket takes one packet off a UE's counts, and reports whether it could. Its bytes must still be unproven on that path.
 func (p *Proxy) WriteOffPacket(now mono.Time, id UE, path *Path, from session.Address, bytes int) bool {
 	p.now = now

@@ -13,7 +13,7 @@ import (
 
 // A last state may list bytes that the source's gNB has yet to answer for. The source then owes the target a verdict: see phone/verdict.go.
 
-// A living source knows within 700 ms. After verdictPatience its target reports all other bytes without waiting, and asks ever less often
+// A living source knows within 40 ms, or 10 s if its gNB is silent. After verdictPatience its target reports all other bytes without waiting, and asks ever less often
 // whether the source has lost its records. It writes the listed bytes off if so, or after unansweredFor. No timer bills them.
 const verdictPatience = 2 * time.Second
 
@@ -84,7 +84,7 @@ func (p *Proxy) oweVerdict(u *ue) {
 	u.verdicts.owedFor, u.verdicts.unkept = u.attempt, true
 }
 
-// sendVerdicts sends those that have become final. That is when the gNB has answered its next request, or its path has gone down.
+// sendVerdicts sends those that have become final. That is when the gNB has answered its next request, or has been given up.
 // The target of a cancelled handover is told too, since it may have committed.
 func (p *Proxy) sendVerdicts() {
 	p.owingVerdicts = slices.DeleteFunc(p.owingVerdicts, func(u *ue) bool {
