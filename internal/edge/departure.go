@@ -115,6 +115,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	}
 	e.hurryFor(u)
 	e.proxy.ExpectStragglers(u.phone)
+	e.proxy.DropLastPiece(e.now, u.phone)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
 	d.commanded, d.paused, d.forwarded = true, true, forwardsAll(c, u, command.Forwarding)
 	e.leavers.add(u)

@@ -111,7 +111,7 @@ func (e *Edge) useFrontsPath(g *gnb) {
 type rounds struct {
 	answers, down                          bool
 	before, asked, settled, usedIn, latest uint64
-	numbered uint64
+	numbered                               uint64
 }
 
 // sharePaths tells the front of the lanes' packets, which have been sent by now, and then the lanes of its rounds.
@@ -263,6 +263,19 @@ func (e *Edge) sharers() time.Duration {
 
 // N3Overflowed is an Edge's.
 func (s *Lanes) N3Overflowed() { s.all(s.now, (*Edge).N3Overflowed) }
+
+// AwaitLastPiece is a Proxy's.
+func (s *Lanes) AwaitLastPiece() {
+	for _, l := range s.lanes {
+		l.proxy.AwaitLastPiece()
+	}
+}
+
+// SettleLastPiece is a Proxy's.
+func (s *Lanes) SettleLastPiece(now mono.Time, hasLeft bool) {
+	s.all(now, func(e *Edge) { e.proxy.SettleLastPiece(now, hasLeft) })
+	s.meet()
+}
 
 // PacketsTook is an Edge's. The front keeps one budget for all lanes.
 func (s *Lanes) PacketsTook(now mono.Time, took time.Duration) {

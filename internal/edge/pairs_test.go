@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"baton/internal/edge/pair/pairtest"
+	"baton/internal/edge/records"
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 	"baton/internal/verify/nr"
 )
@@ -128,6 +130,52 @@ func TestATakeoverLeavesOnePieceOfABacklogUnbilled(t *testing.T) {
 			}
 			r.require(r.a.pair.unbilled[download] <= 32*88, "%d bytes of the download may be free", r.a.pair.unbilled[download])
 			r.requireFairBills()
+		})
+	}
+}
+
+// Bug 2524. The member is paused on either side of the system call that sends a frame, and its mirror takes over.
+func TestADeposedMemberSaysWhetherItsLastPieceLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		sent, unbilled bool
+		pause          time.Duration
+		meanwhile      func(*rig, *phone)
+	}{
+		"it has":                      {sent: true, pause: second},
+		"it has not":                  {pause: second},
+		"the word comes too late":     {sent: true, pause: 3 * second, unbilled: true},
+		"the UE is handed over first": {sent: true, pause: second, unbilled: true, meanwhile: func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) }},
+		"the successor restarts first": {sent: true, pause: second, unbilled: true, meanwhile: func(r *rig, _ *phone) {
+			r.a.pair.latest.machine.Kill(5 * ms)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newPairedRig(t, 0)
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+			hangUp := r.call(p)
+			r.wait(second + 15*ms)
+			pair, before := r.a.pair, p.down.bytes
+			active, mirror := pair.Paired()
+			pair.OnStep = func(m *pairtest.Machine) {
+				if m == active && mirror.Store.Len(records.Deliveries) > 0 && (p.down.bytes > before) == c.sent {
+					pair.OnStep = nil
+					active.Pause(c.pause)
+				}
+			}
+			r.wait(300 * ms)
+			r.require(pair.latest.machine == mirror && pair.latest.awaitsLastPiece, "no successor is in doubt")
+			if c.meanwhile != nil {
+				c.meanwhile(r, p)
+			}
+			r.wait(c.pause + second)
+			hangUp()
+			r.wait(second)
+			if c.unbilled {
+				p.down.bytes -= 88
+			}
+			r.requireExactBills()
+			r.require(r.atHome(p).BalanceBytes == 1<<20-int64(p.up.bytes+p.down.bytes), "its balance is %d", r.atHome(p).BalanceBytes)
 		})
 	}
 }

@@ -325,3 +325,48 @@ func TestAnUnsentPacketComesOffTheBillOnceThoughARequestWentWithIt(t *testing.T)
 	r.ping(p)
 	r.requireExactBills()
 }
+
+// Bug 3100. The gNB wakes, and answers both processes. The first had made fewer requests than the second has by then.
+func TestASuccessorTakesNoAnswerToItsPredecessorForItsOwn(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.ping(p)
+	r.a.takeOver(ms)
+	r.trickle(p, 100*ms)
+	r.a1.wakesAt = r.Now().Add(1500 * ms)
+	r.trickle(p, 100*ms)
+	r.a.takeOver(ms)
+	r.trickle(p, 2*second)
+	r.wait(5 * second)
+	r.require(r.a.count(edge.PathsLost) == 1, "the path has not been down")
+	r.requireExactBills()
+}
+
+// Bug 3101.
+func TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		to      func(*rig) *cell
+		isCut   bool
+		balance uint64
+	}{
+		"for another edge": {to: otherEdge, balance: 1 << 20}, "for another gNB": {to: sameEdge, balance: 1 << 20},
+		"or it never does": {to: otherEdge, isCut: true, balance: 1 << 20}, "but the last credit does not wait": {to: otherEdge, isCut: true, balance: 101 * 88},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: c.balance})[0], r.a1)
+			if r.a1.dead = c.isCut; !c.isCut {
+				answersAt := r.Now().Add(1500 * ms)
+				r.a1.filter = func() (time.Duration, bool) { return max(answersAt.Sub(r.Now()), 0), true }
+			}
+			r.trickle(p, 400*ms)
+			r.Await(second, "the path is down", func() bool { return r.a.count(edge.PathsLost) == 1 })
+			r.a1.HandOver(p.UE, c.to(r).GNB, nr.Completes)
+			r.awaitArrival(p, c.to(r))
+			r.require(r.download(p, second) >= 100, "the UE is not served")
+			r.wait(11 * second)
+			r.requireExactBills()
+		})
+	}
+}

@@ -37,6 +37,7 @@ func (r *formerTunnelRecord) Code(c *wire.Codec) {
 
 // retireTunnel follows the closing of a downlink tunnel at a gNB.
 func (e *Edge) retireTunnel(p *path, t n2.Tunnel, phone proxy.UE) {
+	e.proxy.DropLastPiece(e.now, phone)
 	if p.owes() && e.proxy.HasUnproven(phone) {
 		e.keeper.formerTunnels++
 		p.former = append(p.former, formerTunnel{t, phone, p.usedIn, e.keeper.formerTunnels})

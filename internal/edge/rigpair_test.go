@@ -12,6 +12,7 @@ import (
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/pair"
 	"baton/internal/edge/pair/pairtest"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
@@ -47,6 +48,8 @@ type term struct {
 	read       int
 	waiting    []func() // in its sockets
 	n3, toCore []queued
+
+	awaitsLastPiece bool
 }
 
 // newPairedRig returns a rig whose two edges each have a mirror.
@@ -88,7 +91,10 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	t.read, p.toGNBs, p.latest = int(counts[0]), p.toGNBs[:counts[1]], t
 
 	p.allowUnbilled(m.Store)
-	proxy.NoteUnsentTurns(m.Store)
+	if t.awaitsLastPiece = m.LastPiece() != pair.PieceLost; t.awaitsLastPiece {
+		t.edge.AwaitLastPiece()
+	}
+	proxy.NoteUnsentTurns(m.Store, t.awaitsLastPiece)
 	for _, o := range unsent {
 		for _, q := range o.Note.([]queued) {
 			if proxy.Unsent(m.Store, m.Store.Turn(), q.label) {
@@ -140,6 +146,13 @@ func (p *paired) readN2() {
 		p.fromGNBs[t.read]()
 	}
 	p.site.wake()
+}
+
+func (t *term) settleLastPiece() {
+	if piece := t.machine.LastPiece(); t.awaitsLastPiece && piece != pair.PieceInDoubt {
+		t.awaitsLastPiece = false
+		t.edge.SettleLastPiece(t.site.r.Now(), piece == pair.PieceSent)
+	}
 }
 
 // endTurn takes the place of the proxy's.

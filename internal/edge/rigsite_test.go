@@ -89,6 +89,9 @@ func (s *site) turn() mono.Time {
 	if s.callTakes != 0 {
 		s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
 	}
+	if s.pair != nil {
+		s.pair.latest.settleLastPiece()
+	}
 	s.turnedAt = r.Now()
 	room := openingsPerTurn
 	if s.full {

@@ -31,8 +31,9 @@ type Path struct {
 
 // unproven is a relayed phone's bytes whose rounds may not have been answered.
 type unproven struct {
-	path  *Path // that its packets take now, or nil
-	rises []rise
+	path      *Path // that its packets take now, or nil
+	rises     []rise
+	lastPiece *Path // or nil: see lastpiece.go
 	verdicts
 }
 
@@ -268,25 +269,6 @@ func (p *phone) writeOffParts(lostOf func(rise) uint64) {
 	p.outdate() // books can only raise a checkpoint's counts
 }
 
-// Undelivered is a packet that a relayed phone has counted, and its edge never sent.
-type Undelivered struct {
-	From  session.Address
-	Bytes uint64
-	Paid  bool
-}
-
-// TakeBack takes such a packet off the counts and the spend of a phone that has just been restored. It was among the last that
-// the phone took, so it is in the latest counts, and nobody has been told of it.
-func (b *Beam) TakeBack(i Index, packet Undelivered) {
-	p := b.phone(i)
-	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
-		p.takeBack(n, packet.Bytes)
-	}
-	if receipt := p.latestReceiptFrom(packet.From); receipt.reading() >= packet.Bytes {
-		p.takeBack(receipt, packet.Bytes)
-	}
-}
-
 // latestReceiptFrom returns nil unless a phone with that address has sent something.
 func (p *phone) latestReceiptFrom(sender session.Address) (receipt *count) {
 	for _, s := range p.flows.sources.fromPhones {
@@ -324,20 +306,6 @@ func (b *Beam) WriteOffPacket(now mono.Time, i Index, path *Path, from session.A
 	p.wallet.tellOfCredit(p)
 	p.outdate()
 	return true
-}
-
-// takeBack takes bytes off a count and off its latest rises, so that no write-off takes them off again.
-func (p *phone) takeBack(n *count, bytes uint64) {
-	p.uncount(n, bytes)
-	p.relayed.unproven.noteUnsent(n, bytes) // a last state may have listed them
-	rises := p.relayed.unproven.rises
-	for i := range slices.Backward(rises) {
-		if r := &rises[i]; r.count == n {
-			part := min(r.bytes, bytes)
-			r.bytes -= part
-			bytes -= part
-		}
-	}
 }
 
 func (p *phone) uncount(n *count, bytes uint64) {

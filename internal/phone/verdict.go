@@ -72,6 +72,7 @@ func (l *lastState) Code(c *wire.Codec) {
 
 // lendUnproven begins the verdict on a frozen phone's unproven bytes, and lists them.
 func (p *phone) lendUnproven() (listed []session.Count) {
+	p.settleLastPiece(nil)
 	p.freeCredit()
 	u := &p.relayed.unproven
 	u.rises = slices.DeleteFunc(u.rises, rise.proven)

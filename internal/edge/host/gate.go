@@ -55,7 +55,8 @@ type gate struct {
 	sureUntil    atomic.Int64
 	stream       atomic.Uint64
 	room         atomic.Bool
-	unsent       atomic.Int64 // turns
+	unsent       atomic.Int64  // turns
+	lastPiece    atomic.Uint32 // a pair.Piece
 
 	courier   *udp.Courier
 	pieces    proxy.Pieces
@@ -216,6 +217,9 @@ func (g *gate) show(now mono.Time) {
 	g.freshUntil.Store(int64(m.FreshUntil()))
 	g.sureUntil.Store(int64(m.SureUntil()))
 	g.room.Store(demand.Room)
+	if piece := uint32(m.LastPiece()); g.lastPiece.Swap(piece) != piece {
+		g.core.Wake()
+	}
 	if g.stream.Swap(demand.Stream) != demand.Stream {
 		g.core.Wake()
 	}
@@ -257,6 +261,17 @@ func (g *gate) takeDocuments() {
 func (l *loop) keepDocuments() {
 	if l.gate != nil {
 		l.records.Put(records.Documents, 0, wire.Append(nil, &l.state.Documents))
+	}
+}
+
+// settleLastPiece passes on the deposed member's word, once.
+func (l *loop) settleLastPiece(now mono.Time) {
+	if !l.awaitsLastPiece {
+		return
+	}
+	if piece := pair.Piece(l.gate.lastPiece.Load()); piece != pair.PieceInDoubt {
+		l.awaitsLastPiece = false
+		l.edge.SettleLastPiece(now, piece == pair.PieceSent)
 	}
 }
 

@@ -57,6 +57,8 @@ type loop struct {
 	frame *posted   // of this turn
 	shown *standing // in its last report
 
+	awaitsLastPiece bool
+
 	front     *front.Front
 	n2Backlog bool
 	n2ReadAt  mono.Time // when it last left nothing in the socket
@@ -129,6 +131,7 @@ func (l *loop) turn(limit mono.Time) {
 	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)
 	}
+	l.settleLastPiece(now)
 	l.signal(now, l.figures.late > late)
 	l.send()
 	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter

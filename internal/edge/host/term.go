@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/addresses"
+	"baton/internal/edge/pair"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/network/flight"
@@ -49,7 +50,10 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	l.state = p.files.State()
 	l.peer = l.edge.Proxy().Gossip(*l.state, p.files.Fetched)
 	turn := store.Turn()
-	proxy.NoteUnsentTurns(store)
+	if l.awaitsLastPiece = g != nil && pair.Piece(g.lastPiece.Load()) != pair.PieceLost; l.awaitsLastPiece {
+		l.edge.AwaitLastPiece()
+	}
+	proxy.NoteUnsentTurns(store, l.awaitsLastPiece)
 	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
 	l.fromCore.socket, l.fromGNBs.socket, l.n3Queues.socket = p.core, &l.n3Queues, p.addresses.N3

@@ -40,12 +40,13 @@ type active struct {
 	stream  *stream // or nil
 	streams uint64
 
-	gate       []gated // the turns that have not left, in order
-	posted     uint64  // the latest turn
-	postedAt   mono.Time
-	left       uint64
-	leaving    progress
-	freshUntil mono.Time
+	gate        []gated // the turns that have not left, in order
+	posted      uint64  // the latest turn
+	postedAt    mono.Time
+	left        uint64
+	leaving     progress
+	freshUntil  mono.Time
+	lostPairing witness.PairingID // once it has stepped down
 
 	pairAt    mono.Time
 	wantsOut  bool // for other witnesses

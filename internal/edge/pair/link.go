@@ -52,6 +52,8 @@ type status struct {
 	missesCore       bool // no witness has answered it for missedAfter
 	// From a mirror: the last datagram lay beyond its position.
 	missing bool
+	// From one that stands by, until it has a pairing again.
+	deposed lastWord
 }
 
 // progress is how much of a turn's Deliveries has gone. It is zero between turns.
@@ -75,6 +77,7 @@ func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.leaving.turn)
 	wire.Int(c, &s.leaving.bytes)
 	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missesCore, &s.missing)
+	s.deposed.code(c)
 }
 
 // link is a member's end of the datagrams between the two.

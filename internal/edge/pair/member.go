@@ -12,6 +12,7 @@
 //	active.go   the stream that carries those, and the gate
 //	changes.go  how the stream codes a record
 //	mirror.go   the stream's other end
+//	lastpiece.go what a deposed member tells its successor
 //	panel.go    asking the witnesses
 //
 // A Member is a pure state machine for one goroutine, which need not be the loop's.
@@ -107,6 +108,9 @@ type Member struct {
 	active active
 	mirror mirror
 	counts counts
+
+	deposed   lastWord // of this process's last life
+	lastPiece lastPiece
 }
 
 type counts struct{ takeovers, claims, pairings, copies, streamBytes, repeats, forged uint64 }
@@ -124,7 +128,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
 	m.active.postedAt = now
 	if cfg.Last != nil {
-		m.stalls = cfg.Last.stalls
+		m.stalls, m.deposed = cfg.Last.stalls, cfg.Last.lastWord()
 	}
 	return m, nil
 }
@@ -240,6 +244,7 @@ func (m *Member) hearPartner(d udp.Datagram) {
 		m.active.stream, m.mirror = nil, mirror{}
 	case fresh:
 	}
+	m.lastPiece.hear(m.link.partner.deposed)
 	switch p := &m.link.partner; {
 	case !m.seat.serves:
 		m.hearAsMirror(p, data, m.now.Add(-d.Waited))
@@ -292,6 +297,9 @@ func (m *Member) speak() (next mono.Time) {
 	}
 	if !m.seat.serves {
 		s.claims = m.claims || m.mirror.spurns && s.pairing != 0
+		if s.pairing == 0 {
+			s.deposed = m.deposed
+		}
 		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}
@@ -327,6 +335,7 @@ func (m *Member) win() {
 	if !m.seat.serves {
 		m.counts.takeovers++
 		m.seat.tenure++
+		m.doubtLastPiece()
 	}
 	m.goOnAlone()
 }
@@ -374,6 +383,7 @@ func (m *Member) leavePairing() {
 }
 
 func (m *Member) stepDown(why string) {
+	m.active.lostPairing = m.seat.terms.id
 	m.seat.serves, m.resuming, m.over = false, false, why
 	m.leavePairing()
 }

@@ -70,7 +70,7 @@ func (u *unsent) Code(c *wire.Codec) {
 	wire.List(c, (*[]phone.Undelivered)(u), func(packet *phone.Undelivered, c *wire.Codec) {
 		wire.Int(c, &packet.From)
 		wire.Int(c, &packet.Bytes)
-		c.Bool(&packet.Paid)
+		c.Flags(&packet.Paid, &packet.MayHaveLeft)
 	})
 }
 
@@ -86,35 +86,92 @@ func unsentOf(s *records.Store, serial uint64) (u unsent) {
 func Unsent(s *records.Store, turn uint64, label udp.Label) bool {
 	committed := int32(uint32(turn)-uint32(label[1])) > 0
 	if committed && label[0] != 0 {
-		noteUnsent(s, label)
+		noteUnsent(s, label, false)
 	}
 	return committed && label[0] == 0
 }
 
 // NoteUnsentTurns is for a mirror that takes over. It was not told that the packets of the last turns have gone.
-func NoteUnsentTurns(s *records.Store) {
+// The first piece of those may have. If its predecessor may yet say so, SettleLastPiece must follow.
+func NoteUnsentTurns(s *records.Store, mayHear bool) {
+	forgetLastPiece(s)
+	var pieces Pieces
 	for turn, list := range s.All(records.Deliveries) {
 		for ; len(list) >= deliveryBytes; list = list[deliveryBytes:] {
-			noteUnsent(s, udp.Label{binary.LittleEndian.Uint64(list), uint64(binary.LittleEndian.Uint32(list[8:])) << fromShift})
+			label := udp.Label{binary.LittleEndian.Uint64(list), uint64(binary.LittleEndian.Uint32(list[8:])) << fromShift}
+			mayHear = mayHear && !pieces.Begins(label)
+			noteUnsent(s, label, mayHear)
 		}
+		mayHear = false
 		s.Delete(records.Deliveries, turn)
 	}
 }
 
+// forgetLastPiece gives up that of an earlier takeover, for UEs that were never restored.
+func forgetLastPiece(front *records.Store) {
+	for lane := range records.Lane(records.Lanes + 1) {
+		if s := front.Lane(lane); s != nil {
+			for _, serial := range s.IDs(records.Unsent) {
+				u := unsentOf(s, serial)
+				for i := range u {
+					u[i].MayHaveLeft = false
+				}
+				s.Put(records.Unsent, serial, wire.Append(nil, &u))
+			}
+		}
+	}
+}
+
 // noteUnsent has a packet's count taken back when its UE is restored.
-func noteUnsent(front *records.Store, label udp.Label) {
+func noteUnsent(front *records.Store, label udp.Label, mayHaveLeft bool) {
 	s, serial := front.Lane(records.Lane(label[0]&laneLabel>>laneShift)), uint64(uint32(label[0]))
 	if s != nil && s.Get(records.Checkpoint, serial) != nil {
-		packet := phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0}
+		packet := phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0, MayHaveLeft: mayHaveLeft}
 		u := append(unsentOf(s, serial), packet)
 		s.Put(records.Unsent, serial, wire.Append(nil, &u))
 	}
 }
 
 // takeBackUnsent follows the restoring of a UE's phone. A new checkpoint must follow in the same turn.
-func (p *Proxy) takeBackUnsent(u *ue) {
+func (p *Proxy) takeBackUnsent(u *ue, stays bool) {
 	for _, packet := range unsentOf(p.records, u.id.serial()) {
+		if packet.MayHaveLeft = packet.MayHaveLeft && stays && p.lastPiece.awaited; packet.MayHaveLeft {
+			p.lastPiece.ues = append(p.lastPiece.ues, u.id)
+		}
 		p.beam.TakeBack(u.id.index(), packet)
 	}
 	p.records.Delete(records.Unsent, u.id.serial())
+}
+
+// lastPiece is the UEs whose packets a deposed member may have sent: see phone/lastpiece.go.
+type lastPiece struct {
+	awaited bool
+	ues     []UE
+}
+
+// AwaitLastPiece precedes KeepUEsIn, and SettleLastPiece must follow. Otherwise all that may be unsent comes off the bills at once.
+func (p *Proxy) AwaitLastPiece() { p.lastPiece.awaited = true }
+
+// SettleLastPiece takes the deposed member's word, or the lack of it.
+func (p *Proxy) SettleLastPiece(now mono.Time, hasLeft bool) {
+	var reopen phone.Reopen
+	if p.now = now; hasLeft && p.lastPiece.awaited {
+		reopen = p.reopen
+		for _, serial := range p.records.IDs(records.Unsent) {
+			p.Restore(now, Serial(serial))
+		}
+	}
+	for _, id := range p.lastPiece.ues {
+		if p.find(id) != nil {
+			p.beam.SettleLastPiece(now, id.index(), reopen)
+		}
+	}
+	p.lastPiece = lastPiece{}
+}
+
+// DropLastPiece precedes anything after which a UE might not get a packet that the deposed member sends late.
+func (p *Proxy) DropLastPiece(now mono.Time, id UE) {
+	if p.lastPiece.awaited && p.at(now, id) != nil {
+		p.beam.SettleLastPiece(now, id.index(), nil)
+	}
 }

@@ -44,6 +44,7 @@ func (p *Proxy) WriteOffPacket(now mono.Time, id UE, path *Path, from session.Ad
 
 // WriteOffAll is WriteOff for every UE, also those that have ended and are handing in their counts.
 func (p *Proxy) WriteOffAll(now mono.Time, path *Path, round uint64) {
+	p.SettleLastPiece(now, false) // it may have been sent there
 	for _, u := range p.ues {
 		if u != nil {
 			p.WriteOff(now, u.id, path, round)

@@ -126,6 +126,7 @@ type Proxy struct {
 	described     ownRecord // room for one
 	records       *records.Store
 	reopen        phone.Reopen
+	lastPiece     lastPiece
 	proving       []*ue // see afterProof
 	owingVerdicts []*ue
 	delivering    udp.Label // see Delivery

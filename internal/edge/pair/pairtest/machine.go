@@ -35,6 +35,8 @@ type Machine struct {
 	deaf, coreless int
 	due            mono.Time // by the World's clock
 
+	last *pair.Member // that has stepped down in this process, or nil
+
 	*process // or nil
 }
 
@@ -72,6 +74,9 @@ func (m *Machine) Role() pair.Role {
 // IsSure reports whether its member may refuse what it does not know.
 func (m *Machine) IsSure() bool { return m.Now() < m.member.SureUntil() }
 
+// LastPiece is its member's.
+func (m *Machine) LastPiece() pair.Piece { return m.member.LastPiece() }
+
 // Counters adds its member's.
 func (m *Machine) Counters(into map[string]uint64) { m.member.Counters(into) }
 
@@ -92,7 +97,7 @@ func (m *Machine) Start() {
 	m.Store = pair.Open(&m.seat, &m.memory, m.lanes...)
 	member, err := pair.New(m.Now(), pair.Config{
 		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Date: time.Unix(0, int64(m.pair.world.Now())),
-		Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
+		Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id}, Last: m.last,
 	})
 	check(err)
 	if !member.Served() {
@@ -108,7 +113,7 @@ func (m *Machine) Kill(startAfter time.Duration) {
 	if m.process != nil {
 		m.setRunning(false)
 	}
-	m.process = nil
+	m.process, m.last = nil, nil
 	m.pair.world.After(startAfter, m.Start)
 }
 
@@ -224,7 +229,13 @@ func (m *Machine) step() {
 	}
 	if why := m.member.Over(); why != "" || m.yields && m.role == pair.Alone && len(m.outbox) == 0 && m.rest == nil {
 		m.pair.log("%v stops: %s", m, why)
-		m.Kill(time.Millisecond)
+		last := m.member
+		if m.rest != nil && !m.noted {
+			last.Left(m.rest.Turn)
+		}
+		if m.Kill(time.Millisecond); why != "" {
+			m.last = last
+		}
 		return
 	}
 	m.wake(min(next.Sub(m.Now()), time.Second))
