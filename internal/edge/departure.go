@@ -234,17 +234,19 @@ func (e *Edge) transferStatus(c *connection, container []byte) {
 	}
 }
 
-// noteTarget sends a note from a connection whose UE has been told to go.
-func (e *Edge) noteTarget(c *connection, note wire.Coder) {
+// noteTarget sends a note from a connection whose UE has been told to go, and reports whether it could.
+func (e *Edge) noteTarget(c *connection, note wire.Coder) bool {
 	switch r := c.relay; {
 	case r == nil:
 	case r.isLocal:
 		if u := e.byPhone[c.phone]; u != nil {
 			e.noted(u, note)
+			return true
 		}
 	default:
-		e.proxy.Tell(e.now, c.phone, notes.Append(nil, note))
+		return e.proxy.Tell(e.now, c.phone, notes.Append(nil, note))
 	}
+	return false
 }
 
 // left follows a UE's arrival at another edge. That can come after a cancel, if the UE got there first.

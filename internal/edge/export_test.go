@@ -64,6 +64,13 @@ func (s *Lanes) MoveIdle(now mono.Time, to session.NodeID) {
 	}
 }
 
+// AbandonDeparture gives up the handover of the edge's one UE, as its target's refusal would.
+func (s *Lanes) AbandonDeparture(now mono.Time) {
+	s.now = now
+	e := s.first()
+	e.neverArrived(e.residents[0])
+}
+
 // SetBudget limits the edge's calls, as a shortage would.
 func (s *Lanes) SetBudget(now mono.Time, calls int) {
 	s.all(now, func(e *Edge) { e.budget.calls, e.budget.refusedAt = calls, now })

@@ -266,3 +266,26 @@ func TestAForwardedPacketThatTheSourcesSocketDropsIsNotBilled(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3102. The packet comes back when the source no longer has a way to the target.
+func TestAPacketThatTheSourceCannotPassOnIsNotBilled(t *testing.T) {
+	for name, after := range map[string]func(*rig){
+		"it is read after the two edges have parted": func(r *rig) { r.a.blindUntil = r.Now().Add(2300 * ms) },
+		"the handover has been cancelled": func(r *rig) {
+			r.a.blindUntil = r.Now().Add(10 * ms)
+			r.a.do(func() { r.a.AbandonDeparture(r.Now()) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.forwardData()
+			p := r.served(r.a1)
+			r.ping(p)
+			r.strand(p, r.b1, false)
+			after(r)
+			r.wait(8 * second)
+			r.requireBilledAsHeard(p)
+			r.require(len(p.down.heard) == 1, "it has heard %d packets", len(p.down.heard))
+		})
+	}
+}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 )
 
@@ -99,12 +101,22 @@ func forwardsAll(c *connection, u *ue, sessions []n2.SessionForwarding) bool {
 	return c.tunnels.active()&^covered == 0
 }
 
+// closedRelay is a forwarding tunnel that has been closed before its end marker, while its gNB may still hand back unproven packets.
+type closedRelay struct {
+	teid  n2.TEID
+	phone proxy.UE
+	round uint64 // the last of those
+}
+
 func (e *Edge) closeRelay(c *connection) {
 	if c.relay == nil {
 		return
 	}
 	for _, t := range c.relay.tunnels {
 		e.tunnels.Delete(t.here)
+		if p := &c.gnb.path; !t.ended && p.owes() {
+			p.closedRelays = append(p.closedRelays, closedRelay{t.here, c.phone, p.usedIn})
+		}
 	}
 	c.relay = nil
 	e.touchConn(c)
@@ -119,14 +131,16 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	tunnels := c.relay.tunnels
 	t := &tunnels[slices.IndexFunc(tunnels, func(t relayed) bool { return t.here == n2.TEID(m.TEID) })]
 	isFrame := m.Type == gtpu.GPDU && n2.QFI(m.QFI) == n2.VoiceFlow
-	if isFrame && e.takesBackFrame(c, m.Payload) {
+	if isFrame && e.isStale(c) && e.writeOffPacket(c.gnb, c.phone, m.Payload) {
 		return
 	}
+	var note wire.Coder = &forwardedNote{teid: t.there, datagram: datagram}
 	if isFrame && t.voiceApart {
-		e.noteTarget(c, &missedNote{t.network, m.Payload})
-		return
+		note = &missedNote{t.network, m.Payload}
 	}
-	e.noteTarget(c, &forwardedNote{teid: t.there, datagram: datagram})
+	if !e.noteTarget(c, note) && m.Type == gtpu.GPDU {
+		e.writeOffPacket(c.gnb, c.phone, m.Payload)
+	}
 	if m.Type != gtpu.EndMarker || t.ended {
 		return
 	}
@@ -160,29 +174,33 @@ func (e *Edge) writeOffLeavers() {
 // that is 100 ms after the UE has left, and the edge counts frames for seenWithin of those. Nobody could play it by then.
 const staleAfter = 50 * time.Millisecond
 
-// takesBackFrame takes such a frame off the bill, and reports whether it has. One that is proven was at the gNB in time, or is billed for good.
-func (e *Edge) takesBackFrame(c *connection, frame session.Packet) bool {
+func (e *Edge) isStale(c *connection) bool {
 	c.noteLastFrame()
-	if r := c.relay; r.isLocal || r.lastFrame == 0 || e.now.Sub(r.lastFrame) <= staleAfter || !frame.Valid() {
+	r := c.relay
+	return !r.isLocal && r.lastFrame != 0 && e.now.Sub(r.lastFrame) > staleAfter
+}
+
+// writeOffPacket takes one that a gNB has handed back off the bill, and reports whether it has. The answer that would prove it comes
+// behind it. So one that is proven was at the gNB before its UE left, and is billed for good.
+func (e *Edge) writeOffPacket(g *gnb, phone proxy.UE, packet session.Packet) bool {
+	if !packet.Valid() {
 		return false
 	}
-	from, _ := e.topology.Allocated(frame.Source())
-	return e.proxy.WriteOffPacket(e.now, c.phone, &c.gnb.path.Path, from, len(frame))
+	from, _ := e.topology.Allocated(packet.Source())
+	return e.proxy.WriteOffPacket(e.now, phone, &g.path.Path, from, len(packet))
+}
+
+// forwardedInVain takes a packet for a tunnel that the edge does not have.
+func (e *Edge) forwardedInVain(g *gnb, m gtpu.Message) {
+	if i := slices.IndexFunc(g.path.closedRelays, func(r closedRelay) bool { return r.teid == n2.TEID(m.TEID) }); i >= 0 {
+		e.writeOffPacket(g, g.path.closedRelays[i].phone, m.Payload)
+	}
 }
 
 func (c *connection) noteLastFrame() {
 	if c.relay != nil && c.ue != nil {
 		c.relay.lastFrame = c.ue.voice.listened
 	}
-}
-
-// answersLate notes an Echo Response, and reports whether it may follow such frames.
-func (p *path) answersLate(now mono.Time) bool {
-	if now.Sub(p.echoedAt) > staleAfter {
-		p.lateUntil = now.Add(staleAfter)
-	}
-	p.echoedAt = now
-	return now < p.lateUntil
 }
 
 // drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at

@@ -197,7 +197,7 @@ const stepAsPackets = 64
 
 func (s *Lanes) carry(now mono.Time) {
 	size := s.steering.packets + stepAsPackets
-	s.now, s.steering.packets = now, 0
+	s.now, s.steering.packets, s.steering.forwarded = now, 0, false
 	s.run(Carrying, size, func(l *lane) bool {
 		return len(l.arrivals)+len(l.urgent.datagrams)+len(l.fromCore.datagrams)+len(l.fromGNBs.datagrams) > 0
 	})

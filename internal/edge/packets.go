@@ -230,6 +230,7 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 		e.echoed(g, m.Sequence)
 	case m.Type == gtpu.GPDU && m.TEID != 0:
 		e.counters[UnknownTunnels]++
+		e.forwardedInVain(g, m)
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))
 	case m.Type == gtpu.ErrorIndication:
 		if teid, ok := m.LostTunnel(); ok {

@@ -49,25 +49,24 @@ type path struct {
 	proxy.Path
 	answered, heardUplink, used bool // since the last look
 
-	echoes     bool // it has answered an Echo Request
-	down       bool
-	misses     int
-	usedIn     uint64        // the round of the last packet
-	answeredIn uint64        // the latest round whose request was answered, with none before it still awaited
-	latest     uint64        // the latest whose request was answered at all
-	overflowIn uint64        // the latest whose answer the edge's own socket may have dropped
-	numbered   uint64        // how many requests earlier processes had made, whose answers may still come
-	early      []earlyAnswer // those beyond answeredIn, by round
-	former     []formerTunnel
-	orphans    orphans
-	echoedAt   mono.Time // for answersLate
-	lateUntil  mono.Time
-	mute       backoff
-	limit      echoLimit
-	timer      timer
-	prover     timer // runs from a round's first packet until its request
-	releaser   timer // runs while some UEs wait for what was kept
-	reordering timer // runs while the first early answer waits for those before it
+	echoes       bool // it has answered an Echo Request
+	down         bool
+	misses       int
+	usedIn       uint64        // the round of the last packet
+	answeredIn   uint64        // the latest round whose request was answered, with none before it still awaited
+	latest       uint64        // the latest whose request was answered at all
+	overflowIn   uint64        // the latest whose answer the edge's own socket may have dropped
+	numbered     uint64        // how many requests earlier processes had made, whose answers may still come
+	early        []earlyAnswer // those beyond answeredIn, by round
+	former       []formerTunnel
+	orphans      orphans
+	closedRelays []closedRelay
+	mute         backoff
+	limit        echoLimit
+	timer        timer
+	prover       timer // runs from a round's first packet until its request
+	releaser     timer // runs while some UEs wait for what was kept
+	reordering   timer // runs while the first early answer waits for those before it
 }
 
 // earlyAnswer has come before the answer to an earlier request.

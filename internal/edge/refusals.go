@@ -72,6 +72,7 @@ func (e *Edge) forgetSettledTunnels(p *path) {
 	if p.orphans.round <= p.Settled {
 		p.orphans = orphans{}
 	}
+	p.closedRelays = slices.DeleteFunc(p.closedRelays, func(r closedRelay) bool { return r.round <= p.Settled })
 	p.former = slices.DeleteFunc(p.former, func(t formerTunnel) bool {
 		if t.round <= p.Settled {
 			e.records().Delete(records.FormerTunnel, t.id)

@@ -35,11 +35,12 @@ const (
 
 // steering is the front's state for that.
 type steering struct {
-	sessions table.Table[session.ID, records.Lane]
-	earlier  table.Table[session.ID, records.Lane] // those that it has last forgotten. They say which lane to ask first.
-	forgetAt mono.Time
-	reader   radio.Reader
-	packets  int // that wait for Carry
+	sessions  table.Table[session.ID, records.Lane]
+	earlier   table.Table[session.ID, records.Lane] // those that it has last forgotten. They say which lane to ask first.
+	forgetAt  mono.Time
+	reader    radio.Reader
+	packets   int  // that wait for Carry
+	forwarded bool // one of those is
 }
 
 // inLane gives a random name the bits of the edge's lane.
@@ -173,6 +174,7 @@ func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.
 		if gtpu.IsForTunnel(d.Data) {
 			s.laneNamed(gtpu.TEIDOf(d.Data)).fromGNBs.add(now, d)
 			s.steering.packets++
+			s.steering.forwarded = s.steering.forwarded || gtpu.TEIDOf(d.Data)&gtpu.Forwarding != 0
 		} else {
 			s.signalledOnN3(now, d)
 		}
@@ -182,10 +184,10 @@ func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.
 
 // signalledOnN3 acts at once, since a refusal must not pass an answer to an Echo Request, nor be passed by one.
 func (s *Lanes) signalledOnN3(now mono.Time, d udp.Datagram) {
-	m, _ := gtpu.Parse(d.Data)
-	if g := s.front.gnbAt(d.From.Addr()); g != nil && m.Type == gtpu.EchoResponse && g.path.answersLate(now) {
-		s.carry(now) // or it would prove the frames that came back ahead of it
+	if s.steering.forwarded {
+		s.carry(now) // or an answer would prove the packets that came back ahead of it
 	}
+	m, _ := gtpu.Parse(d.Data)
 	teid, refuses := m.LostTunnel()
 	refuses = refuses && m.Type == gtpu.ErrorIndication && !m.Unsupported && s.front.gnbAt(d.From.Addr()) != nil
 	if s.now = now; !refuses || teid>>16 == strayTEIDs && !s.front.hasDownlink(n2.Tunnel{Addr: d.From.Addr(), TEID: n2.TEID(teid)}) {

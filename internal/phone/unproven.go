@@ -282,7 +282,11 @@ func (p *phone) latestReceiptFrom(sender session.Address) (receipt *count) {
 // WriteOffPacket takes a packet that a gNB has handed back off the earliest round that can have had it. It reports false if none is still unproven.
 func (b *Beam) WriteOffPacket(now mono.Time, i Index, path *Path, from session.Address, bytes uint64) bool {
 	p := b.at(now, i)
-	if p.flows == nil || p.exemptionOf(from) != session.Charged {
+	if p.flows == nil { // it has forgotten its senders, so the packet stands for all that are unproven
+		b.WriteOff(now, i, path, path.Asked+1)
+		return true
+	}
+	if p.exemptionOf(from) != session.Charged {
 		return false
 	}
 	u := &p.relayed.unproven

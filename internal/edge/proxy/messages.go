@@ -271,7 +271,8 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 }
 
 // Tell sends the other edge of a UE's latest handover some bytes, in order with all else. That works until 2 s after the handover.
-func (p *Proxy) Tell(now mono.Time, id UE, data []byte) {
+// It reports whether that is on its way.
+func (p *Proxy) Tell(now mono.Time, id UE, data []byte) bool {
 	u := p.at(now, id)
 	switch {
 	case u == nil:
@@ -279,7 +280,10 @@ func (p *Proxy) Tell(now mono.Time, id UE, data []byte) {
 		p.figures[forwardsDropped]++
 	case u.target != 0:
 		p.send(u.target, &told{u.move, data})
+		return true
 	case u.arrival != nil:
 		p.send(u.arrival.source, &told{u.arrival.move, data})
+		return true
 	}
+	return false
 }
