@@ -1100,7 +1100,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3002 | [A queue that was left at one replica ended calls, and limited its link](bug-3002-a-slow-anchor-replica.md) | Fixed | `TestAQueueThatWasSharedOnlyForAMomentEndsNoCall` |
 | 3003 | [Queues at two slow nodes pass for a thin link](bug-3002-a-slow-anchor-replica.md) | [Fixed](slow-machines.md) | `TestSlowMachinesEndAndRefuseNoCallInAStorm` |
 | 3004 | [Idle moves wait for a slow home leader, which does not hand over to its sound followers](a-lab-that-can-give-a-verdict.md#the-runs) | [Fixed](slow-machines.md): it hands over | `TestAHomesLeadershipLeavesASlowMachineAndNoCallHearsIt` |
-| 3020 | [A UE that came back from a dead target had no downlink until it spoke](second-reading-of-the-release.md#a-ue-that-comes-back-from-a-dead-target-3020) | **Open** | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3060 | [A source's successor held the downlink of a commanded UE that only listened for 500 ms](a-quick-takeover.md#a-ue-that-only-listens-3060) | Fixed: the target's answer ends the doubt | `TestAUEThatOnlyListensHasItsCallSoonAfterItsSourcesTakeover` |
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](probing-a-ue-after-a-cancel.md) | Fixed: the source probes it | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
@@ -1108,3 +1107,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
 | 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
 | 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
+| 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |
+| 3421 | [One lost command left a UE too far behind its NAS COUNT to open any message](second-reading-of-the-last-changes.md#the-probes) | Fixed: each target repeats it until the UE answers | `TestAUEOpensAMessageThoughOneWasLostAmongManyHandovers` |
+| 3422 | A request to end a drain that also said `last` would have begun one at a replica of 0.7.0, and ended it at the others | Fixed: the API drops `last` below level 6 | `TestNoDrainIsTheLastBelowLevel6` |

@@ -15,7 +15,7 @@ Only the last option was built. The others were reasoned.
 | A plain Identity Request | A UE discards it on a connection that is secured. |
 | **A protected Configuration Update Command that asks for an answer** | Chosen. Every UE must answer, and edges already send it after a page. It repeats the UE's 5G-GUTI, and so changes nothing. |
 
-**The key.** [A source seals nothing for a UE that it has lent](one-sealer.md), since the target may use the same NAS COUNT. So a target now leaves out three counts, and the source may use those for probes, once for all the targets that may have the UE. A UE takes any count up to 255 ahead of its own. One that made 86 handovers with no NAS message would be further behind than that, so a target sends the same command once 128 have been left out. `spec/probes.pml` is the model.
+**The key.** [A source seals nothing for a UE that it has lent](one-sealer.md), since the target may use the same NAS COUNT. So a target now leaves out three counts, and the source may use those for probes, once for all the targets that may have the UE. A UE takes any count up to 255 ahead of its own. One that made 86 handovers with no NAS message would be further behind than that, so a target sends the same command once 128 have been left out. `spec/probes.pml` is the model. [A second reading](second-reading-of-the-last-changes.md#the-probes) mended two gaps in this.
 
 A first plan left out one count, and only when the target next sealed. That needs no such command. But a UE's next source would then probe under a count that the last may have used.
 

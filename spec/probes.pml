@@ -7,9 +7,10 @@
 bit count_once, keeps_ue, stays_served, in_window;
 
 #define R_ASK     1 /* breaks stays_served: a source that has lent a UE, and has its connection back, probes it */
+#define R_MEANWHILE 7 /* breaks stays_served: also while another handover is being prepared */
 #define R_LEAVE   2 /* breaks count_once: a target leaves the source the counts of its probes */
 #define R_FEW     3 /* breaks count_once: the source uses no more than those, for all the targets that may have the UE */
-#define R_FINAL   4 /* breaks count_once: and none while a handover is being prepared, whose context is final */
+#define R_FINAL   4 /* breaks count_once: and counts them from the request, which has the context that the target goes on from */
 #define R_ANSWER  5 /* breaks keeps_ue: only the UE's answer, or every target's word, ends the loan */
 #define R_REALIGN 6 /* breaks in_window: a target sends a message once many counts in a row have been left out */
 
@@ -38,11 +39,11 @@ byte expected;
 inline seal(e) {
 	promise(count_once, !(used & BIT(count[e])));
 	used = used | BIT(count[e]);
-	when(radio == e, promise(in_window, count[e] >= expected && count[e] <= expected + WINDOW); expected = count[e] + 1);
-	count[e]++; skipped[e] = 0
+	when(radio == e, promise(in_window, count[e] >= expected && count[e] <= expected + WINDOW); expected = count[e] + 1; skipped[e] = 0);
+	count[e]++
 }
 
-#define IN_DOUBT (lent[e] != 0 && (state[e] == SERVING || state[e] == ASKED && !KEPT(R_FINAL)))
+#define IN_DOUBT (lent[e] != 0 && (state[e] == SERVING || state[e] == ASKED && KEPT(R_MEANWHILE)))
 #define MAY_PROBE (KEPT(R_ASK) && IN_DOUBT && (probes[e] < PROBES || !KEPT(R_FEW)) && count[e] < LAST_COUNT)
 
 proctype edge(byte e) {
@@ -53,11 +54,12 @@ proctype edge(byte e) {
 	:: d_step {
 		state[e] == SERVING && radio == e && moves < MOVES && !(answered & BIT(e)) ->
 		moves++; state[e] = ASKED; move[e] = moves;
+		when(lent[e] == 0, probes[e] = 0);
 		state[moves] = STAGED; source[moves] = e; count[moves] = count[e]; skipped[moves] = skipped[e]
 	}
 	:: d_step {
 		state[e] == ASKED ->
-		when(lent[e] == 0, probes[e] = 0);
+		when(lent[e] == 0 && !KEPT(R_FINAL), probes[e] = 0);
 		state[e] = LENT; lent[e] = lent[e] | BIT(move[e]); radio = NOWHERE; left = e; sentTo = move[e]; answered = 0
 	}
 	:: d_step { state[e] == ASKED || state[e] == LENT -> state[e] = SERVING; move[e] = 0 }
@@ -70,7 +72,7 @@ proctype edge(byte e) {
 	:: d_step {
 		(answered & BIT(e)) ->
 		answered = answered & ~BIT(e); promise(keeps_ue, radio == e);
-		lent[e] = 0; when(state[e] == ASKED, state[e] = SERVING; move[e] = 0)
+		lent[e] = 0
 	}
 
 	/* The target. */
@@ -85,7 +87,10 @@ proctype edge(byte e) {
 	:: d_step { state[e] == SERVING && radio == e && lent[e] == 0 && moves == MOVES && count[e] < LAST_COUNT -> seal(e) }
 
 	/* A UE that is back at its source has its downlink, or soon will. */
-	:: d_step { state[e] == SERVING && radio == e -> promise(stays_served, lent[e] == 0 || MAY_PROBE || (answered & BIT(e)) || count[e] >= LAST_COUNT) }
+	:: d_step {
+		(state[e] == SERVING || state[e] == ASKED) && radio == e ->
+		promise(stays_served, lent[e] == 0 || MAY_PROBE || (answered & BIT(e)) || count[e] >= LAST_COUNT)
+	}
 	od
 }
 

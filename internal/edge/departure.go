@@ -23,7 +23,7 @@ import (
 // In a conditional handover (TS 38.300 16.14.3.2.2) the UE leaves seconds after its command, and no edge is told which kind this is. So the
 // source serves on until its gNB's status transfer, or the target's word of the UE's arrival. spec/departures.pml is the model.
 //
-// The context that the request carries is final: nothing changes it while the departure lasts, and whatever must change it
+// The context that the request carries is final: only a probe changes it while the departure lasts, and whatever else must
 // ends the departure first. So a source that dies after its HandoverCommand has left the target all that NAS needs.
 
 // departure is a handover from this edge's gNB.
@@ -93,6 +93,9 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
+	if u.lentTo == 0 { // or its last target may have it, and has left out no more counts
+		u.security.probes = 0
+	}
 	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container, direct: m.DirectForwarding}
 	if u.departure.local {
 		e.prepare(u, request)
@@ -119,6 +122,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
 	d.commanded, d.paused, d.forwarded = true, true, forwardsAll(c, u, command.Forwarding)
 	e.leavers.add(u)
+	e.stop(&u.probing)
 	e.awaitMove(u)
 	e.steer(u)
 	for n := range ready.notAdmitted.All() {
@@ -212,10 +216,6 @@ func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {
 // lend lets a departure's target use the UE. This edge seals only probes under its key, unless the target gives it back.
 // It reports false if the departure is about to fail.
 func (e *Edge) lend(u *ue) bool {
-	if u.lentTo == 0 {
-		u.security.probes = 0
-		e.touch(u)
-	}
 	lent := e.proxy.Lend(e.now, u.phone)
 	u.lentTo = e.proxy.LentTo(u.phone)
 	return lent

@@ -323,6 +323,7 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 			e.release(c, n2.NormalRelease)
 		}
 	case *nas.CfgUpdateComplete:
+		u.security.skipped = 0
 		e.registrar.nameTaken(u, renaming)
 	case *nas.SvcReq:
 		e.serviceRequested(u, m)

@@ -16,6 +16,7 @@ const (
 	// maxProbes is how many counts that is. A probe or its answer may be lost, or come to a successor too early to prove anything.
 	maxProbes = 3
 	// maxSkipped keeps the counts that have been left out in a row well under 256, since a message has only the low octet of its own.
+	// Past it each target sends a command, until the UE answers one.
 	maxSkipped = 128
 )
 
@@ -25,16 +26,18 @@ func (e *Edge) nameCommand(u *ue) nas.Message {
 }
 
 // needsProbe reports whether a UE may be either on its connection or at the target of a handover that has ended, and may be asked.
+// Its gNB may have asked for the next already, which a dead target keeps waiting for seconds.
 func (u *ue) needsProbe() bool {
-	return u.lentTo != 0 && u.conn != nil && !u.inHandover() && !u.shared && u.security.probes < maxProbes
+	commanded := u.departure != nil && u.departure.commanded
+	return u.lentTo != 0 && u.conn != nil && !commanded && !u.shared && u.security.probes < maxProbes
 }
 
 // probe asks such a UE at doubling intervals. The first lets a target that lives answer, and makes the UE's answer late enough to count.
 func (e *Edge) probe(u *ue) {
-	if !u.needsProbe() || u.timer.runs() {
+	if !u.needsProbe() || u.probing.runs() {
 		return
 	}
-	e.promptly(&u.timer, proxy.UplinkProves<<u.security.probes, func() {
+	e.promptly(&u.probing, proxy.UplinkProves<<u.security.probes, func() {
 		if u.needsProbe() {
 			u.security.probes++
 			e.say(u, e.nameCommand(u))

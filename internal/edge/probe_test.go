@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
+	"baton/internal/verify/nr"
 )
 
 // cancelAfterStatusTransfer has a gNB say that a UE has left, and then cancel, as it does when the UE fails at its target and comes back.
@@ -85,6 +86,34 @@ func TestAUEOpensAMessageAfterAnyNumberOfHandovers(t *testing.T) {
 	for range 50 {
 		r.handOver(p, r.b1)
 		r.handOver(p, r.a1)
+	}
+	r.sleep(p)
+	r.ping(p)
+}
+
+// Bug 3420. Its satellite is still setting, so its gNB asks again at once, or again and again.
+func TestAUEIsProbedWhileItsGNBAsksForAnotherHandover(t *testing.T) {
+	for _, after := range []time.Duration{ms, 20 * ms, 45 * ms} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.served(r.a1)
+		r.cancelAfterStatusTransfer(p, r.b.kill)
+		r.wait(after)
+		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the gNB cannot ask again")
+		r.requireDownlinkWithin(p, 100*ms-after)
+	}
+}
+
+// Bug 3421. The 43rd brings a command that keeps the UE's count near the edge's. Its gNB loses that, and nobody repeats it.
+func TestAUEOpensAMessageThoughOneWasLostAmongManyHandovers(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	for n := 1; n <= 90; n++ {
+		to := [...]*cell{r.a1, r.b1}[n%2]
+		r.commandEarly(p, to, 0)
+		to.deaf = n == 43
+		r.Await(second, "the UE arrives", func() bool { return p.Handovers == n })
+		r.wait(300 * ms)
+		to.deaf = false
 	}
 	r.sleep(p)
 	r.ping(p)

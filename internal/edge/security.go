@@ -22,7 +22,7 @@ type security struct {
 	nea, nia uint8
 	uplink   uint32 // the least NAS COUNT that has not been taken
 	downlink uint32 // the next to be sent
-	// skipped is how many counts have been left out since the last that was sent, and probes how many have been used in a loan: see probe.go.
+	// skipped is how many counts have been left out since the UE last answered a command, and probes how many have been used in a loan: see probe.go.
 	skipped, probes uint8
 	hop             n2.NextHop
 	// hopsAhead is how far hop is beyond the last NH that the UE has used. hopsAheadOfXn is what that would be after an Xn
@@ -158,7 +158,7 @@ func (s *security) seal(header nas.SecHdrType, plain []byte) (pdu []byte, err er
 		}
 	}
 	pdu = append([]byte{byte(nas.Epd5GSMobilityMgmtMsg), byte(header), 0, 0, 0, 0, byte(s.downlink)}, plain...)
-	s.downlink, s.skipped = s.downlink+1, 0
+	s.downlink++
 	mac, err := keys.NASMacCalculate(nas.DirectionDownlink, pdu[protectedHeaderLen-1:])
 	copy(pdu[2:6], mac)
 	return pdu, err

@@ -114,6 +114,7 @@ type ue struct {
 
 	inquiries inquiries
 	lentTo    session.NodeID // the target of a handover, while that may be using its context
+	probing   timer          // see probe.go
 
 	// These matter while it is idle.
 	idleSince          mono.Time
@@ -283,6 +284,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.stop(&u.unheard)
 	e.stop(&u.paging)
 	e.stop(&u.barWatch)
+	e.stop(&u.probing)
 	e.unplanMove(u)
 	e.stop(&u.voice.timer)
 	e.stop(&u.granted.timer)
