@@ -22,8 +22,8 @@ const (
 type Relay interface {
 	// Challenge has the UE answer a challenge. A later one replaces it.
 	Challenge(p Index, rand, autn [16]byte)
-	// AskSecret sends a request to the session's home.
-	AskSecret(m *peer.AskSecret)
+	// AskSecret sends a request to the session's home. It may wait if it only prepares the move of a UE that is in no call.
+	AskSecret(m *peer.AskSecret, mayWait bool)
 	// Offered says that the core holds a grant for a staged phone.
 	Offered(p Index)
 	// Waiting says that a phone whose downlink is held has a packet.
@@ -228,7 +228,13 @@ func (p *phone) askSecret() {
 	p.relay.AskSecret(&peer.AskSecret{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(p.edge, k.request),
 		Request: p.requestTag(p.attempt), Core: k.core, Cell: p.cell, Rescue: p.relayed.adopted,
-	})
+	}, p.staged() && !p.voiceFlows(p.leftAt))
+}
+
+// AwaitsSecret reports whether a phone would still take the answer to a request.
+func (b *Beam) AwaitsSecret(m *peer.AskSecret) bool {
+	p := b.withSession(m.Held.ID)
+	return p != nil && p.relayed != nil && p.relayed.request == m.Number
 }
 
 // askSecretIfOverdue is part of a search. A phone that still has its epoch first gives its core time to answer.

@@ -178,10 +178,12 @@ func (p observer) Challenge(i phone.Index, rand, autn [16]byte) {
 	p.emit(u, Event{Kind: Challenged, RAND: rand, AUTN: autn})
 }
 
-func (p observer) AskSecret(m *peer.AskSecret) {
-	home := p.topology.Issuer(m.Held.ID)
-	p.figures[secretsAsked]++
-	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
+func (p observer) AskSecret(m *peer.AskSecret, mayWait bool) {
+	if mayWait {
+		p.askForSecretSoon(m)
+	} else {
+		p.askForSecret(m)
+	}
 	u := p.withSession(m.Held.ID)
 	if u == nil { // it is only now being staged
 		return

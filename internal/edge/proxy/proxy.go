@@ -4,6 +4,7 @@
 //	register.go   a UE's arrival and its end
 //	source.go     a handover, at the edge that the UE leaves
 //	target.go     and at the one that it goes to
+//	secrets.go    how that one asks the home, in a storm
 //	verdicts.go   how those two settle the bill for the last packets
 //	messages.go   what those two say
 //	channel.go    how none of that is lost
@@ -117,6 +118,7 @@ type Proxy struct {
 	chores        []func() // that a phone's event has called for, since that may not call the Beam
 	timers        timers
 	leaders       map[session.ShardID]int // the replica of each home that last answered
+	secrets       secretBatch
 	startedAt     mono.Time
 	warmAt        mono.Time
 	uptime        uptime
@@ -238,7 +240,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	next = min(next, p.sayAlive(), p.tendChannels(), p.gossip.Flush(now))
+	next = min(next, p.askForSecrets(), p.sayAlive(), p.tendChannels(), p.gossip.Flush(now))
 	if p.own != nil && !p.meshApart {
 		next = min(next, p.own.Flush(now))
 	}
@@ -480,12 +482,5 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		p.secretGiven(from, &m.Secret, true)
 	default:
 		p.figures[malformed]++
-	}
-}
-
-func (p *Proxy) secretGiven(from session.NodeID, m *peer.Secret, creditIsSafe bool) {
-	if p.topology.MayHold(from.Shard(), m.Grant.ID) {
-		p.leaders[from.Shard()] = from.Replica()
-		p.beam.TakeSecret(p.now, m, creditIsSafe)
 	}
 }
