@@ -36,3 +36,49 @@ Three things changed:
 Leaving by the percentage alone was not kept: it gives the siblings half as much again, for a replica whose frames may be in time.
 
 **What is left.** In the first half second, a few frames come up to 500 ms late, behind later ones. A link that really is thin is left to the throttle if the machines at its ends are slow.
+
+## Leaders (3004)
+
+A leader hands over to a follower that keeps up, if it has lost twice as much and 12% more for a second. The wait doubles with [the shard's unrest](leader-unrest.md).
+If leading is itself what slows a machine, the leadership moves at most ten times in five minutes. Three machines that each lose 30% keep their leader. Leases run on through a hand-over, as they do for a stalled disk.
+
+The replay has one home shard, 20,000 UEs, 400 calls and a window of 4 s, on six processors. The peak's largest shard has five times the UEs, and 120 edges, so the theft here is far greater:
+
+    bench/thief.py --share 0.96 --pause 60-140 --after 10 --match node --only 'ground-1\.0\.0' -- bench/digest.py journal/paths/slow-home.yaml
+
+| one run each | storm, s | UEs stranded |
+|---|---|---|
+| Before, with 85% stolen | 3.4 | 0 |
+| Before | 17.6 | 8,937 |
+| With the hand-over | 3.1 | 0 |
+
+## A home that has no sounder follower (3260)
+
+A trace of 12,000 moves, with the hand-over switched off, shows why the tail is so long. The edge asked 52,000 times. The leader's backlog also delayed its followers' answers, so it often had no quorum, and dropped 71% of what it read.
+Moves were given up after 5 s, and their secrets came in vain. Their retries then needed 7,100 spares. For 2 s no move finished, though answers kept coming.
+
+| option | outcome |
+|---|---|
+| **Edges gather requests for 40 ms** | Chosen. 300 idle moves in 1.4 s take 182 datagrams between edge and home, where they took 504. By calculation that spares the peak's largest shard about 20,000 a second, on machines that pass 55,000. It cures no backlog. |
+| [A window of requests for each home](paths/a-window-of-secrets.patch), newest first | In a model of a home that answers at a fixed rate it finishes in 12.3 s, where 18,000 of 30,000 moves never did. With real processes it wasted next to nothing, and was no quicker: 16.7 s against 17.6, and 17.4 and 13.5 against 14.3 and 9.2. A slow home's latency is mostly its other work, and small batches cost it more. |
+| The home logs requests without a quorum | One run, and the worst: the log fell so far behind that all 240 calls dropped. That check is what sheds the load. |
+| Answer before the write (reasoned) | A new leader could give the same secret again, and two edges would [seal under one key](edge-keys.md). The writes are few, at 25 a second, and the move would still wait for the leader. |
+| Fetch secrets when the move is announced (reasoned) | Only this takes the home out of the window. But the target would hold a key for minutes, through which the UE's epoch and edge can change, and each such change costs a spare. It needs a new model, and is not built. |
+
+The runs of the second and third rows shared their processors with other work, and some had elections.
+
+## An edge's active member
+
+A planned switch to a sound mirror would not help. A turn's output waits for the mirror, so the slow machine would still delay every packet. With 300 calls, and 35% of one member's time taken in pieces of 20 to 60 ms:
+
+| robbed, one run each | gap's median, ms | p99.9 | frames lost |
+|---|---|---|---|
+| Neither | 19 | 44 | 0 |
+| The active one, whose mirror then soon took over | 44 | 92 | 685 |
+| The mirror | 49 | 77 | 0 |
+
+The sound member would have to go on alone, which gives up the takeover for as long as the other is slow. And at the peak both members share their pod's machine. So it is not built.
+
+## The nodes' processor time
+
+Batches of grants and secrets cannot halve it. In a profile of `standard-storm` the nodes took 85 s, of which the control loops took 15, and the packet loops 59. System calls were 20 s of the whole.

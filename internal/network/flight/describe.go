@@ -57,6 +57,8 @@ func (e *Event) headline(name func(session.NodeID) string) string {
 		return either("is ready", "is not ready")
 	case Lease:
 		return either("has its forwarding lease", "has no forwarding lease")
+	case Steal:
+		return either("loses little of its time", fmt.Sprintf("loses %d%% of its time or more", e.Value))
 	case Route:
 		if e.Other == 0 {
 			return fmt.Sprintf("sends leg %d to %s directly", e.Value, name(e.Peer))
