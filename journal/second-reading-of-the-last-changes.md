@@ -15,3 +15,9 @@ To allow only that would use a count twice, as `spec/probes.pml` shows without `
 **3421.** The command that follows 128 skipped counts was sent once, and counted as heard. If it was lost, the next came 259 counts after the last that the UE had, which could then open no message. That takes 86 handovers on one connection, which is some hours of a UE that never goes idle. Only the UE's answer now clears the figure, so every target repeats the command until then. A lower threshold would only have asked for more losses.
 
 **Real UEs.** OpenAirInterface's UE and UERANSIM's both work a count out from its low octet, take any gap under 256, and answer the command. UERANSIM also drops a message whose low octet is that of any of its last 16, which gaps could bring about. It makes no handover, so it meets no gap. Neither was run, and the standards' own texts were not at hand.
+
+## A deposed member's word
+
+Since c3ffe76b a successor bills its predecessor's last piece if that says that it left. **3423:** to leave is not to arrive. A machine that is cut off just after its mirror's acknowledgement loses the piece and its word of it together. If the cut ends within 2 s it steps down and says that the piece left. The successor's own Echo Request then proves it. In the rig that billed a frame which no gNB had had. The model has no loss on N3, and a machine that is cut off in the pair's tests sends nothing at all, so neither showed it.
+
+Now a member gives its word only if it has stalled since its mirror last answered. A stall and a cut together can still bill that piece. The rest stands: a late send, a UE that leaves, a successor's restart, and a piece that was stopped at its check.

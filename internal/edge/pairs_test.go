@@ -179,3 +179,25 @@ func TestADeposedMemberSaysWhetherItsLastPieceLeft(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3423. A machine does not know that it is cut off. It loses both a frame and the word that that has left, and later steps down.
+func TestAPieceThatAMemberSentIntoACutIsNotBilled(t *testing.T) {
+	r := newPairedRig(t, 0)
+	p := r.served(r.a1)
+	r.sendDown(p, p.Address, true)
+	r.wait(second)
+	pair, before := r.a.pair, len(r.onN3)
+	active, mirror := pair.Paired()
+	r.a1.dead = true
+	pair.OnStep = func(m *pairtest.Machine) {
+		if m == active && len(r.onN3) > before {
+			pair.OnStep = nil
+			active.Cut(second)
+			r.After(2*hop, func() { r.a1.dead = false })
+		}
+	}
+	r.sendDown(p, p.Address, true)
+	r.wait(300 * ms)
+	r.require(pair.latest.machine == mirror && pair.latest.awaitsLastPiece && len(p.down.heard) == 1, "no successor is in doubt of a lost frame")
+	r.requireBilledAsHeard(p)
+}

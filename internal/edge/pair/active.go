@@ -46,7 +46,7 @@ type active struct {
 	left        uint64
 	leaving     progress
 	freshUntil  mono.Time
-	lostPairing witness.PairingID // once it has stepped down
+	lostPairing witness.PairingID // once it has stepped down, if it has a last word
 
 	pairAt    mono.Time
 	wantsOut  bool // for other witnesses

@@ -40,6 +40,12 @@ func (w *lastWord) code(c *wire.Codec) {
 	}
 }
 
+// hasStalledSinceAnswer reports whether a pause explains why a member's mirror has stopped hearing it. If not, a cut does, and N3 may
+// have lost the piece too. Such a member has no last word.
+func (m *Member) hasStalledSinceAnswer() bool {
+	return m.stalls[starvedStalls-1] > m.active.freshUntil.Add(-freshFor)
+}
+
 // lastWord is of a Member that is Over, and will send no more.
 func (m *Member) lastWord() lastWord {
 	return lastWord{m.active.lostPairing, m.active.left, m.active.leaving}

@@ -383,7 +383,9 @@ func (m *Member) leavePairing() {
 }
 
 func (m *Member) stepDown(why string) {
-	m.active.lostPairing = m.seat.terms.id
+	if m.hasStalledSinceAnswer() {
+		m.active.lostPairing = m.seat.terms.id
+	}
 	m.seat.serves, m.resuming, m.over = false, false, why
 	m.leavePairing()
 }
