@@ -1112,3 +1112,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3422 | A request to end a drain that also said `last` would have begun one at a replica of 0.7.0, and ended it at the others | Fixed: the API drops `last` below level 6 | `TestNoDrainIsTheLastBelowLevel6` |
 | 3260 | [A home that is 5 s behind answers moves that have been given up, and their retries keep it behind](slow-machines.md#a-home-that-has-no-sounder-follower-3260) | **Open** | None |
 | 3423 | [A piece that a member had sent into a cut was billed on its word](second-reading-of-the-last-changes.md#a-deposed-members-word) | Fixed: only a member that has stalled gives that word | `TestAPieceThatAMemberSentIntoACutIsNotBilled` |
+| 3424 | [The outside check excused too many unbilled bytes, and passed refused sales and held credit](second-reading-of-the-last-changes.md#the-judge-of-credit) | Fixed | `test/outside/judge.py --spoil` |

@@ -21,3 +21,41 @@ To allow only that would use a count twice, as `spec/probes.pml` shows without `
 Since c3ffe76b a successor bills its predecessor's last piece if that says that it left. **3423:** to leave is not to arrive. A machine that is cut off just after its mirror's acknowledgement loses the piece and its word of it together. If the cut ends within 2 s it steps down and says that the piece left. The successor's own Echo Request then proves it. In the rig that billed a frame which no gNB had had. The model has no loss on N3, and a machine that is cut off in the pair's tests sends nothing at all, so neither showed it.
 
 Now a member gives its word only if it has stalled since its mirror last answered. A stall and a cut together can still bill that piece. The rest stands: a late send, a UE that leaves, a successor's restart, and a piece that was stopped at its check.
+
+## The judge of credit
+
+The model in `test/outside/money.py` follows the manual: the allowance, then the bundles by their expiry, then the rest. Each round begins from the last reading, so no error can hide between two. Nine in ten rounds are judged to the byte. Four things were too wide, and are mended:
+
+| What it accepted | Now |
+|---|---|
+| Any edge's takeover, planned or not, excused 220 ms of every UE's packets, each way. A call's uplink could be 28 kB short, where 72 bytes were. | Only an unplanned takeover excuses any, and only what that edge delivers. The same call may be 2 kB short, or 10 kB in its downlink. |
+| A home that refused every sale passed, since the model left such sales out. | A sale must be taken. |
+| A home that held credit for ever passed, since the rule for speed took held credit off, and the count of such accounts could not fail. | Credit may be held only after a fault has severed its UE. |
+| A month that was never renewed passed, if the account was read within 1.3 s of midnight. | An account must have had two months by the end. |
+
+The records of two earlier runs, with 2,969 readings and 1,508 sales, pass the stricter rules, and each new rule flags a record that is damaged for it.
+
+These are still wide. A takeover excuses all of its 220 ms, where the limits allow one voice frame, since the record does not have the moment of the death. A bill is judged as a sum for each UE and way, so an excess can hide behind a shortfall, and its division into voice and data is not judged. No round is long enough to pass the 512 KiB or the 12 s after which a plan must be slowed.
+
+## Tests that accept more
+
+| Change | Verdict |
+|---|---|
+| 76e175ab: the target is cut off in the test of a successor's doubt | **Stands.** The old cases demand what they did, and a new test has a live target. c42c5cd1 took from that one an answer that was meant for the predecessor. So nothing tests that such an answer is ignored, though by the code it is. |
+| 6158a1fb: `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` sends a last drain | **Stands,** though it needed a commit of its own. A core is removed only after that drain, and the test then demands what it did. |
+| deb41868: the test of 3020 | **Stands.** Its bound is the same, and it now checks the bill. It has lost its case of a live target, which other tests of cancels have. |
+| 0cde1c0c: `TestCountersTakeATenthOfTheirSize…` went | **Stands as a trade.** It tested a coding that is gone. Its successor allows the mirror's link half of a record's size, not a tenth, and compares every record where that compared one. |
+
+## The other changes
+
+| Change | Verdict |
+|---|---|
+| 9b7d37da: a target's answer ends a successor's doubt | **Stands.** A target also answers while it waits to commit, but its word of the UE's arrival is ahead of that in one ordered channel. |
+| 6158a1fb: `admin.Drain.Last` | **Stands, after 3422.** Its `Since(6)` gates nothing, since changes are logged in the newest format. 0.7.0's logs and snapshots replay as they did. |
+| 12e81404: no rating version between two plans with no allowance | **Stands.** Below level 6 the moment is the same as before, so no released log replays otherwise. At level 6 late bytes still find an ended month among the remainders. |
+| c8e198a7: slow machines | **Gated.** A report has the new byte only from level 6. |
+| fcf3b76c: a welcome has priority | **Gated.** |
+| 0cde1c0c, 1da083fb, 28a7e689: the mirror's stream, the log and the courier | **Stand.** A put that is left out is always followed by a later put or a deletion in the same turn. The courier's bytes move only under the lock that it sends under. |
+| 8d008594, 3907fab5: shared buffers, and copies kept only as records | **Stand.** Each state is copied before the next is taken, a staged phone keeps no pointer into the scratch one, and a sealed copy's nonce is still drawn. |
+| 6e047421: a checkpoint waits for a copy that is due | **Stands.** One of a new epoch, and a successor's first, go at once. |
+| 22fc4f36, 4f5c566a, d0b6ee9e, ac779d2b: answers, verdicts and forwarded packets | **Stand.** Each can only take bytes off a bill, or wait longer for a gNB's own answer. |

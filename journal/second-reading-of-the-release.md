@@ -71,4 +71,4 @@ Another reader took 3ad8f42e and ffd6efab, by reading only. The allowances for s
 - Any gap of 200 ms near a drop in a history justifies that drop, however long, though a drop needs 300. A silence that begins in a call's first second need not be listed, which the manual does not say.
 - A move may be listed late if its source was severed too, and not only if its target was dead.
 
-The allowance of 4 s for a retry, and the judge of credit, were not read. 045e8eb1 and b6856ca7 stand. So does ea6e7985's limit, though its case of a bar is known only from the code. 395c30e4 leaves the gap that is noted above.
+The allowance of 4 s for a retry was not read, and the judge of credit [only later](second-reading-of-the-last-changes.md#the-judge-of-credit). 045e8eb1 and b6856ca7 stand. So does ea6e7985's limit, though its case of a bar is known only from the code. 395c30e4 leaves the gap that is noted above.

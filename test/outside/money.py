@@ -5,7 +5,8 @@ import base64, collections, hmac, itertools, json
 from calls import RTP_BYTES
 from reading import FOREVER, when
 
-PACKET, HEARS_WITHIN, BILL_TAKES = 1300, 1.3, 13
+PACKET, HEARS_WITHIN, BILL_TAKES, HOLD_LASTS = 1300, 1.3, 13, 600
+PLANNED = ("member-stop", "member-restart")  # such a takeover leaves nothing unbilled
 CREDITED = ("prepaid", "bundled", "monthly", "slowed", "racer")
 
 
@@ -31,10 +32,14 @@ def carried(r, u):
 
 
 def may_be_unbilled(r, u, packets):
-    """What the limits excuse: the last moment of an edge's active member, and of a gateway's machine."""
-    spans = [(f["t0"] - 0.07, f["t0"] + 0.15, f["kind"] == "gateway-reboot") for f in r.faults if f["kind"].startswith("member") or f["kind"] in ("pair-kill", "gateway-reboot")]
-    spans += [(f["t1"] - 0.05, f["t1"] + 0.05, False) for f in r.faults if f["kind"] == "member-pause"]
-    return [(t, size, way) for t, size, way in packets if any(a < t < b and (way == "Uplink" or not gateway) for a, b, gateway in spans)]
+    """What the limits excuse: the last moment of a gateway's machine, and of the active member of the edge that delivers a packet."""
+    peers = {u ^ 1} if r.roles[u] == "ims" else {f.receiver for f in r.flows_of[u] if f.ue == u and f.way == "up" and f.receiver >= 0}
+    spans = [(f["t0"] - 0.07, f["t0"] + 0.15, "Uplink") for f in r.faults if f["kind"] == "gateway-reboot"]
+    for f in (f for f in r.faults if f["kind"].startswith(("member", "pair")) and f["kind"] not in PLANNED):
+        for way, receivers in ("Downlink", {u}), ("Uplink", peers):
+            if any(f["plane"] in r.planes(v, f["t0"] - 1, f["t0"] + 1) for v in receivers):
+                spans += [(f["t0"] - 0.07, f["t0"] + 0.15, way)] + [(f["t1"] - 0.05, f["t1"] + 0.05, way)] * (f["kind"] == "member-pause")
+    return [(t, size, way) for t, size, way in packets if any(a < t < b and way == excused for a, b, excused in spans)]
 
 
 def bills(r):
@@ -148,8 +153,13 @@ def credit(r):
             yield "an account says `slowed` just when nothing is left", b["account"].get("slowed", False) == (sum(after.values()) <= 0) or 0 < sum(after.values()) < PACKET, f"{dict(after)} {case}"
         yield from speed(r, u, plan, a, b, before, sales, renewed)
     for u in everything:
-        last = r.did(u, ["account"])[-1]
-        yield "(accounts that still hold credit at the end)" if last["account"].get("held_bytes") else "(accounts that hold none)", True, f"UE {u}: {last['account'].get('held_bytes')}"
+        readings = r.did(u, ["account"])
+        for e in readings:
+            yield "credit is held only after a fault has severed its UE", not e["account"].get("held_bytes") or bool(r.severed([u], e["t"] - HOLD_LASTS, e["t"])), r.say(u, e["t"])
+        for e in r.did(u, ["top-up", "bundle"]):
+            yield "a sale is taken, unless it has expired", e["code"] // 100 == 2 or "expires" in e and when(e["expires"]) < e["t"], e
+        if "month" in readings[0]["account"] and readings[0]["t"] < midnight and heard_by(r, u, midnight) < readings[-1]["t0"]:
+            yield "by the end an account has had two months", len({e["account"]["month"] for e in readings}) == 2, f"UE {u}"
 
 
 def speed(r, u, plan, a, b, before, sales, renewed):

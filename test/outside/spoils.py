@@ -165,6 +165,14 @@ def _(r):
         account["slowed"] = False
 
 
+@spoil(money.credit, "credit is held only", "a sale is taken", "by the end an account")
+def _(r):
+    accounts(r, "prepaid")[0]["held_bytes"] = 1
+    r.of["top-up"][0]["code"] = 409
+    for account in accounts(r, "monthly"):
+        account["month"] = "2099-01"
+
+
 @spoil(money.credit, "credit can be used", "most of it", "with nothing left")
 def _(r):
     for f in flows(r, "round"):
