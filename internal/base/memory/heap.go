@@ -36,8 +36,8 @@ const (
 	// A roomy heap always allows roomyBytes, and putOffBytes more than it otherwise would while it is pressed.
 	roomyBytes  = 64 << 20
 	putOffBytes = 160 << 20
-	// backstopPercent is the runtime's own limit, which is never near.
-	backstopPercent = 400
+	// backstopPercent is the runtime's own limit, which is never near. A roomy heap may have only 15 MB live when it is pressed.
+	backstopPercent, roomyBackstopPercent = 400, 2000
 )
 
 // PrepareHeap makes the heap fit for a packet loop, until ctx ends. Call it once, early.
@@ -53,21 +53,23 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
 func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	prepareHeap(ctx, hugeBytes, policy{times: 1, leastIfPressed: pressedBytes}, pressed)
+	prepareHeap(ctx, hugeBytes, policy{times: 1, leastIfPressed: pressedBytes, backstop: backstopPercent}, pressed, func() int { return 0 })
 }
 
-// PrepareRoomyHeap is PrepareHeap with four times the garbage, for a process that makes much.
-func PrepareRoomyHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	prepareHeap(ctx, hugeBytes, roomy, pressed)
+// PrepareRoomyHeap is PrepareHeap with four times the garbage, for a process that makes much. It also keeps as much mapped as
+// reserve says that the process may need at any moment, up to what it could allocate with no collection.
+func PrepareRoomyHeap(ctx context.Context, hugeBytes int, pressed func() bool, reserve func() int) {
+	prepareHeap(ctx, hugeBytes, roomy, pressed, reserve)
 }
 
 // policy is how far a heap may grow between two collections.
 type policy struct {
 	times                                float64 // the usual share
 	least, leastIfPressed, moreIfPressed float64 // bytes, at mostShare
+	backstop                             int
 }
 
-var roomy = policy{times: 4, least: roomyBytes, moreIfPressed: putOffBytes}
+var roomy = policy{times: 4, least: roomyBytes, moreIfPressed: putOffBytes, backstop: roomyBackstopPercent}
 
 // limit returns the size at which a collection starts.
 func (p policy) limit(live uint64, share float64, pressed bool) uint64 {
@@ -78,16 +80,16 @@ func (p policy) limit(live uint64, share float64, pressed bool) uint64 {
 	return live + uint64(garbage)
 }
 
-func prepareHeap(ctx context.Context, hugeBytes int, p policy, pressed func() bool) {
+func prepareHeap(ctx context.Context, hugeBytes int, p policy, pressed func() bool, reserve func() int) {
 	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
-	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start, size, p, pressed)
+	debug.SetGCPercent(p.backstop)
+	go keepHeap(ctx, start, size, p, pressed, reserve)
 }
 
-func keepHeap(ctx context.Context, start, size uintptr, p policy, pressed func() bool) {
+func keepHeap(ctx context.Context, start, size uintptr, p policy, pressed func() bool, reserve func() int) {
 	var pressedAt time.Time
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
@@ -107,6 +109,7 @@ func keepHeap(ctx context.Context, start, size uintptr, p policy, pressed func()
 		if calm && p.least == 0 {
 			ahead /= 4
 		}
+		ahead = max(ahead, uint64(min(reserve(), putOffBytes)))
 		overshoot := uint64(p.times-1) * min(live, leastLive) // what a process that makes much garbage allocates until the collection has ended
 		for want := min(uintptr(max(p.limit(live, mostShare, false), held+ahead)+overshoot), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)

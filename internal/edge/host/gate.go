@@ -234,7 +234,9 @@ func (g *gate) show(now mono.Time) {
 	g.standing.Store(s)
 	if served := last != nil && last.role.Serves(); !s.role.Serves() && !served {
 		g.takeDocuments()
+		g.Health.mirrored.Store(int64(g.store.Bytes()))
 	} else if !served {
+		g.Health.mirrored.Store(0)
 		g.tookOver = last != nil && last.role == pair.Mirror
 		close(g.serves)
 	}

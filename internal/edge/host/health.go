@@ -32,13 +32,23 @@ type figures struct {
 
 // Health is what the loop and the gate last said of themselves. Any goroutine may read it.
 type Health struct {
-	last       atomic.Pointer[reading]  // nil while it does not serve
-	standing   atomic.Pointer[standing] // nil unless it is in a pair
-	movesCalls atomic.Bool
+	last           atomic.Pointer[reading]  // nil while it does not serve
+	standing       atomic.Pointer[standing] // nil unless it is in a pair
+	movesCalls     atomic.Bool
+	catchesUpUntil atomic.Int64 // a mono.Time
+	mirrored       atomic.Int64 // bytes of records, while it does not serve
 }
 
-// MovesCalls reports whether a call was being handed over in the loop's last turn. A collection would lengthen its gap.
-func (h *Health) MovesCalls() bool { return h.movesCalls.Load() && h.last.Load() != nil }
+// CallsWait reports whether a call was being handed over in the loop's last turn, or the edge is being taken over. A collection would lengthen the gap.
+func (h *Health) CallsWait() bool {
+	return h.movesCalls.Load() && h.last.Load() != nil || mono.Now() < mono.Time(h.catchesUpUntil.Load())
+}
+
+// TakeoverBytes returns about how much a mirror would allocate until it had caught up.
+func (h *Health) TakeoverBytes() int { return heapPerRecord * int(h.mirrored.Load()) }
+
+// heapPerRecord is for an edge with a tenth of its UEs in calls.
+const heapPerRecord = 3
 
 // standing is how a member of a pair is.
 type standing struct {

@@ -34,6 +34,7 @@ const (
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
 func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
 	began := mono.Now()
+	p.Health.catchesUpUntil.Store(int64(began.Add(catchUpFor)))
 	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
 	processors := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1) // the last sends what they have made
 	l.crew = newCrew(min(processors, records.Lanes) - 1)
