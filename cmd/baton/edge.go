@@ -74,7 +74,9 @@ func edgeCommand() *cobra.Command {
 		}
 		e := host.Edge{State: p.State, Member: p.Node, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
 		e.Listening = func(serves bool) {
-			prepare := func() { memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap, e.Health.CallsWait, e.Health.TakeoverBytes) }
+			prepare := func() {
+				memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap, e.Health.CallsWait, e.Health.TakeoverBytes)
+			}
 			if serves {
 				time.AfterFunc(prepareHeapAfter, prepare)
 			} else { // it may be yielded to as soon as it is a mirror

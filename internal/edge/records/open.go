@@ -30,18 +30,28 @@ func (s *Store) open() {
 		s.Clear()
 		return
 	}
-	segments := make([][]offset, len(s.all))
-	var walks sync.WaitGroup
-	for i, each := range s.all { // a walk changes no memory, and a new process spends most of it on page faults
-		walks.Go(func() { segments[i] = each.walk() })
+	for _, each := range s.all {
+		each.findMark()
 	}
-	walks.Wait()
+	if !s.indexAll() {
+		s.Clear()
+		return
+	}
+	for _, each := range s.all {
+		clear(each.bytes[each.log.end:each.log.limit])
+		each.bury()
+	}
+}
+
+// indexAll reads the memories side by side, since the calls wait for it. It changes none, and reports whether all are sound.
+func (s *Store) indexAll() bool {
+	sound := make([]bool, len(s.all))
+	var readers sync.WaitGroup
 	for i, each := range s.all {
-		if !each.replay(segments[i]) {
-			s.Clear()
-			return
-		}
+		readers.Go(func() { sound[i] = each.replay(each.walk()) })
 	}
+	readers.Wait()
+	return !slices.Contains(sound, false)
 }
 
 func (s *Store) isForeign() bool {
@@ -91,13 +101,12 @@ func (s *Store) sound(entry, limit offset) bool {
 	return h.kind != 0 && entry+h.entryBytes() <= limit && s.word(entry+idAt) != math.MaxUint64
 }
 
-// replay indexes the log up to its committed end, and frees all else. It reports false if the log is damaged.
+// replay indexes the log up to its committed end, and leaves all else to bury. It reports false if the log is damaged.
 func (s *Store) replay(segments []offset) bool {
 	unchained := map[uint64]bool{}
 	for _, block := range segments {
 		unchained[uint64(block)] = true
 	}
-	s.findMark()
 	l, end := &s.log, s.word(endAt(s.mark))
 	for next := s.word(firstAt); len(l.segments) == 0 || uint64(l.end) != end; next = s.word(offset(next) + nextAt) {
 		if !unchained[next] {
@@ -112,12 +121,10 @@ func (s *Store) replay(segments []offset) bool {
 			s.enter(change{s.word(l.end + idAt), l.end, h.kind, h.deletes}, h.written)
 		}
 	}
-	clear(s.bytes[l.end:l.limit])
 	for _, block := range segments {
 		if unchained[uint64(block)] {
 			s.dying = append(s.dying, block)
 		}
 	}
-	s.bury()
 	return true
 }
