@@ -1113,3 +1113,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3260 | [A home that is 5 s behind answers moves that have been given up, and their retries keep it behind](slow-machines.md#a-home-that-has-no-sounder-follower-3260) | **Open** | None |
 | 3423 | [A piece that a member had sent into a cut was billed on its word](second-reading-of-the-last-changes.md#a-deposed-members-word) | Fixed: only a member that has stalled gives that word | `TestAPieceThatAMemberSentIntoACutIsNotBilled` |
 | 3424 | [The outside check excused too many unbilled bytes, and passed refused sales and held credit](second-reading-of-the-last-changes.md#the-judge-of-credit) | Fixed | `test/outside/judge.py --spoil` |
+| 3140 | [A successor's welcome waited behind its backlog, so its UEs' last states came too late](a-quick-takeover.md#a-welcome-behind-the-backlog-3140) | Fixed: a welcome has priority | `TestANodeThatStartsBehindHasItsKeysWithinARoundTrip` |
+| 3141 | [A history can blame a UE's radio when its handover's target has died](a-quick-takeover.md#a-historys-cause-found-on-the-way-3141) | **Open** | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30` |
