@@ -1115,3 +1115,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3424 | [The outside check excused too many unbilled bytes, and passed refused sales and held credit](second-reading-of-the-last-changes.md#the-judge-of-credit) | Fixed | `test/outside/judge.py --spoil` |
 | 3140 | [A successor's welcome waited behind its backlog, so its UEs' last states came too late](a-quick-takeover.md#a-welcome-behind-the-backlog-3140) | Fixed: a welcome has priority | `TestANodeThatStartsBehindHasItsKeysWithinARoundTrip` |
 | 3141 | [A history can blame a UE's radio when its handover's target has died](a-quick-takeover.md#a-historys-cause-found-on-the-way-3141) | **Open** | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30` |
+| 3142 | A successor that was short of time restored no urgent UE, so a bar was late. That was so for 14 minutes of the history. | Fixed: the change is undone | `TestStarvedEdges` |

@@ -154,7 +154,7 @@ func (p *Proxy) restoreSome() mono.Time {
 	}
 	if r.turnedAt != p.now {
 		r.turnedAt, r.nextAt = p.now, max(r.nextAt, p.now.Add(-restoreBurst))
-		for left := urgentPerTurn; left > 0 && !p.Yields() && p.restoreNext(&r.urgent); left-- {
+		for left := urgentPerTurn; left > 0 && p.restoreNext(&r.urgent); left-- {
 		}
 		for len(r.urgent) == 0 && !p.Yields() && r.nextAt <= p.now && p.restoreNext(&r.others) {
 			r.nextAt = r.nextAt.Add(restoreEvery)
