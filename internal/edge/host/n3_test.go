@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -15,23 +16,14 @@ import (
 	"baton/internal/edge/gtpu"
 )
 
-// openN3 returns an edge's N3, whose first queue has little room, and a gNB's.
-func openN3(t *testing.T) (n3, gnb *udp.Conn) {
+func listen(t testing.TB) *udp.Conn {
 	t.Helper()
-	var conns [2]*udp.Conn
-	for i := range conns {
-		c, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = c.Close() })
-		conns[i] = c
-	}
-	n3 = conns[0]
-	if err := errors.Join(n3.OpenQueueFor(gtpu.Evidence()), unix.SetsockoptInt(n3.Sockets()[0], unix.SOL_SOCKET, unix.SO_RCVBUF, 4096)); err != nil {
+	c, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
 		t.Fatal(err)
 	}
-	return n3, conns[1]
+	t.Cleanup(func() { _ = c.Close() })
+	return c
 }
 
 // numbered returns a packet of some tunnel.
@@ -55,7 +47,10 @@ func readUntil(t *testing.T, q *n3Queues, take func(gtpu.Message) (enough bool))
 // Bug 3041.
 func TestAFloodOfUplinkDisplacesNothingThatABillDependsOn(t *testing.T) {
 	const places = 44
-	n3, gnb := openN3(t)
+	n3, gnb := listen(t), listen(t)
+	if err := errors.Join(n3.OpenQueueFor(gtpu.Evidence()), unix.SetsockoptInt(n3.Sockets()[0], unix.SOL_SOCKET, unix.SO_RCVBUF, 4096)); err != nil {
+		t.Fatal(err)
+	}
 	q, to := &n3Queues{socket: n3}, n3.LocalAddr()
 	for range 100 {
 		gnb.Send(to, numbered(gtpu.Forwarding-1, 0))
@@ -140,6 +135,48 @@ func TestN3IsReadInTheOrderOfArrival(t *testing.T) {
 		}
 		if next != count {
 			t.Fatalf("seed %d: it has read %d of %d", seed, next, count)
+		}
+	}
+}
+
+// Bug 2524. On one machine both members have the socket, and a successor would take the answers that it missed for a cut.
+func TestAMemberThatWasPausedInATurnLeavesN3ToItsSuccessor(t *testing.T) {
+	socket := new(twoQueues)
+	socket.queues[1] = []arrival{{Datagram: udp.Datagram{Data: gtpu.AppendEchoResponse(nil, 1)}}}
+	l := &loop{gate: new(gate), n3Queues: n3Queues{socket: socket}}
+	l.fromGNBs.socket = &l.n3Queues
+	l.gate.freshUntil.Store(int64(mono.Now().Add(-time.Second)))
+	if l.readN3(mono.Now()); len(socket.queues[1]) == 0 {
+		t.Error("it has read its successor's answer")
+	}
+}
+
+// BenchmarkN3 sends and reads a turn's uplink, with the second queue and without.
+func BenchmarkN3(b *testing.B) {
+	for _, run := range []int{1, 44} {
+		for _, queues := range []int{1, 2} {
+			b.Run(fmt.Sprintf("run=%d/queues=%d", run, queues), func(b *testing.B) {
+				const perTurn = 3 * 44
+				n3, gnb, packet := listen(b), listen(b), numbered(1, 0)
+				read := n3.Read
+				if queues == 2 {
+					if err := n3.OpenQueueFor(gtpu.Evidence()); err != nil {
+						b.Fatal(err)
+					}
+					read = (&n3Queues{socket: n3}).Read
+				}
+				for b.Loop() {
+					for i := range perTurn {
+						if gnb.Send(n3.LocalAddr(), packet); (i+1)%run == 0 {
+							gnb.Flush()
+						}
+					}
+					for left := perTurn; left > 0; {
+						left -= len(read(0, 0))
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*perTurn), "ns/packet")
+			})
 		}
 	}
 }
