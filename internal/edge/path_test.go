@@ -326,20 +326,24 @@ func TestAnUnsentPacketComesOffTheBillOnceThoughARequestWentWithIt(t *testing.T)
 	r.requireExactBills()
 }
 
-// Bug 3100. The gNB wakes, and answers both processes. The first had made fewer requests than the second has by then.
+// Bug 3100. The gNB wakes, and answers the last process's requests. Those of this one have been lost, with their packets.
 func TestASuccessorTakesNoAnswerToItsPredecessorForItsOwn(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	p := r.served(r.a1)
 	r.ping(p)
+	r.wait(second)
 	r.a.takeOver(ms)
-	r.trickle(p, 100*ms)
-	r.a1.wakesAt = r.Now().Add(1500 * ms)
-	r.trickle(p, 100*ms)
+	r.a1.wakesAt = r.Now().Add(700 * ms)
+	r.sendDown(p, p.Address, false)
+	r.wait(500 * ms)
 	r.a.takeOver(ms)
-	r.trickle(p, 2*second)
+	r.a1.dead = true
+	r.download(p, 100*ms)
+	r.wait(100 * ms)
+	r.a1.dead = false
 	r.wait(5 * second)
-	r.require(r.a.count(edge.PathsLost) == 1, "the path has not been down")
-	r.requireExactBills()
+	billed := r.finalBills()[p.IMSI][1]
+	r.require(billed <= p.down.bytes && billed+88 >= p.down.bytes, "%d bytes are billed, for %d", billed, p.down.bytes) // the first round has the one that was inherited
 }
 
 // Bug 3101.
