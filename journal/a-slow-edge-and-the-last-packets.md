@@ -65,6 +65,8 @@ Five new seeds, 9751 to 9755, ran at full size on five processors of a crowded m
 
 ## The wrong bills that are left
 
+[Most have since been fixed](late-proof.md).
+
 Beside busy loops, a scaled `quick-storm` broke `usage_exactly_once` for 18 to 116 UEs, and for 841 with the lanes' helpers off. Those records were not kept, nor was that of the collapsed `standard-staging`, seed 9741. The one kept record had 24 UEs overbilled by a frame or so. Its five examples had left a stalled source, and it was older than the fixes above.
 
 So they were played again, once each, with a print for every stray and for bytes that came off a count. `bench/thief.py` made the pauses. The first run lacked the fix of 3040.

@@ -911,7 +911,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2260, 2261 | [Starved edges left packets unbilled, and lost sessions](starved-edges.md) | Fixed | `TestStarvedEdges` |
 | 2262 | [Starved edges stranded credit](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | One cause is fixed, and 2522 was another | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
 | 2523 | [A phone that stated its spend and then lost its memory overdrew by its open uplink](bills-last-remainders.md#2262-what-nine-starved-audits-showed) | Fixed. [The rest is a limit](a-slow-edge-and-the-last-packets.md#2523s-rest-is-no-fault-of-its-own) | `TestOpenUplinkStaysHeldWhileTheBillLacksWhatItsPhoneHasSpent` |
-| 2524 | [Unbilled downlink on starved processors](a-slow-edge-and-the-last-packets.md#bills) | Traced to takeovers in the lab, and so 2650 and a limit. **Open** in the audit | None |
+| 2524 | [Unbilled downlink on starved processors](late-proof.md) | Fixed for a deposed member's read of N3, and for its last piece if it wakes within 2 s. The rest is **open** | `TestAMemberThatWasPausedInATurnLeavesN3ToItsSuccessor`, `TestADeposedMemberSaysWhetherItsLastPieceLeft` |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
 | 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed. A cut within 200 ms of the command, or after it, is a limit. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
@@ -1104,7 +1104,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3020 | [A UE that came back from a dead target had no downlink until it spoke](probing-a-ue-after-a-cancel.md) | Fixed: the source probes it | `TestAUEThatComesBackFromADeadTargetHasItsDownlinkThoughItSendsNothing` |
 | 3021 | [Replicas that restarted in turn kept each other's budget alive](second-reading-of-the-release.md#a-budget-that-never-ended-3021) | Fixed: a replica offers only a budget that it has seen reached | `TestReplicasThatRestartInTurnKeepNoBudgetAlive` |
 | 3040 | [A target that was behind released an inactive UE ahead of its forwarded packets, which had been billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | Fixed: the release waits for them | `TestAnInactiveUEIsReleasedOnlyAfterItsForwardedPacket` |
-| 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
+| 3041 | [A source's full N3 socket lost forwarded packets, and a target's release overtook the first](late-proof.md#forwarded-packets-3041) | Fixed: they have a queue of their own, and the release waits | `TestAFloodOfUplinkDisplacesNothingThatABillDependsOn`, `TestAForwardedPacketThatTheSourcesSocketDropsIsNotBilled`, `TestAnInactiveUEIsNotReleasedAheadOfItsFirstForwardedPacket` |
+| 3100 | [A gNB's answers to an edge's last process proved lost packets of the next](late-proof.md#each-write-off-and-whose-lateness-it-was) | Fixed | `TestASuccessorTakesNoAnswerToItsPredecessorForItsOwn` |
+| 3101 | [A UE that left a stalled gNB was not billed for what that then delivered](late-proof.md#a-ue-that-leaves-a-silent-gnb) | Fixed, unless its credit is nearly spent | `TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft` |
+| 3102 | [A forwarded packet that the source could not pass on stayed billed](late-proof.md#forwarded-packets-3041) | Fixed | `TestAPacketThatTheSourceCannotPassOnIsNotBilled` |
 | 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
 | 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
 | 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |
