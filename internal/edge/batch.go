@@ -21,7 +21,9 @@ func (b *batch) add(now mono.Time, d udp.Datagram) {
 	b.lastAt = len(b.bytes)
 	b.write(d.Data)
 	memory.PrefetchRoom(b.datagrams, 4, 1)
-	b.datagrams = append(b.datagrams, udp.Datagram{From: d.From, Data: b.bytes[b.lastAt:len(b.bytes):len(b.bytes)], Waited: d.Waited - now.Sub(b.since)})
+	b.datagrams = append(b.datagrams, udp.Datagram{})
+	last := &b.datagrams[len(b.datagrams)-1] // field by field, since a copy of the whole would wait for the stores that had made it
+	last.From, last.Data, last.Waited = d.From, b.bytes[b.lastAt:len(b.bytes):len(b.bytes)], d.Waited-now.Sub(b.since)
 }
 
 // lengthen adds to the last datagram.

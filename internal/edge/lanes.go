@@ -327,6 +327,7 @@ func (o laneOutput) N2(a Association, stream uint16, m n2.Message) {
 
 func (o laneOutput) N3(to netip.AddrPort, datagram []byte) {
 	o.l.toGNBs.add(0, udp.Datagram{From: to, Data: datagram})
+	memory.PrefetchRoom(o.l.labels, 8, 1)
 	o.l.labels = append(o.l.labels, o.l.proxy.Delivery())
 }
 

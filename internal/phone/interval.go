@@ -280,7 +280,7 @@ func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
 
 // takeAckInInterval does the same for a note. While the far end pauses, the gateway's Acks have no voice to ride on.
 func (p *phone) takeAckInInterval(from session.NodeID, hears bool, origin *frame.Origin, note *frame.Packet) bool {
-	m, isAnswer := note.Body().(*frame.Answer)
+	m, isAnswer := note.Answer()
 	if !isAnswer || m.Closed != 0 || origin.Phone() || !p.ackFitsInterval(&m.Ack, note) || p.now >= p.flows.interval.endsAt {
 		return false
 	}

@@ -28,7 +28,6 @@ const (
 //
 // The fields that every packet needs come first: see hotBytes.
 type phone struct {
-	streams replayGuards
 	*env
 	inInterval bool // see interval.go
 	state      state
@@ -49,6 +48,7 @@ type phone struct {
 	relayed    *relayed // nil for a phone with its own SIM
 
 	contact
+	streams replayGuards
 	books
 	legs
 	beacons []Beacon

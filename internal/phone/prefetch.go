@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// A frame in an interval needs a phone from guardsAt to heardEnd and its flows up to tookEnd. If it is sent, it needs the phone from
-	// sentAt to sentEnd, and the flows up to spokeEnd.
-	guardsAt = unsafe.Offsetof(phone{}.streams) + unsafe.Offsetof(replayGuards{}.inUse)
-	sentAt   = unsafe.Offsetof(phone{}.env)
+	// A frame in an interval needs a phone up to heardEnd and its flows up to tookEnd. If it is sent, it needs the phone up to sentEnd,
+	// and the flows up to spokeEnd. Each begins at its first byte, which Go reads to see that a pointer is not nil.
 	sentEnd  = unsafe.Offsetof(phone{}.contact) + unsafe.Offsetof(contact{}.checkedAt)
 	heardEnd = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.reportWindow) + unsafe.Offsetof(reportWindow{}.waiting)
 	tookEnd  = unsafe.Offsetof(flows{}.classifier) + 24
@@ -33,7 +31,7 @@ const (
 	receiverLinks = 5
 	timerLinks    = 4
 	alsoLinks     = 3
-	receiverLead  = 2
+	receiverLead  = 3
 )
 
 // PrefetchSender brings into the cache one link of what SendPacket will need for a phone. It changes nothing.
@@ -44,7 +42,7 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 	}
 	switch p := b.phones[i]; {
 	case link == 1:
-		memory.PrefetchPart(p, sentAt, sentEnd)
+		memory.PrefetchPart(p, 0, sentEnd)
 	case !p.inInterval:
 		b.prefetchAnySender(p, link-1)
 	case link == 2:
@@ -182,7 +180,7 @@ func (b *Beam) prefetchReceiver(record, link int) {
 	case p == nil:
 		return
 	case link == 0:
-		memory.PrefetchPart(p, guardsAt, heardEnd)
+		memory.PrefetchPart(p, 0, heardEnd)
 		return
 	case p.expectsCopy(c.from, c.serial):
 		if link == 1 {

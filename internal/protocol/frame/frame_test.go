@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
@@ -144,13 +145,22 @@ func FuzzFrame(f *testing.F) {
 	for _, e := range examples() {
 		f.Add(append(e.AppendHeader(nil), e.Packet.Bytes...))
 	}
+	for _, body := range []wire.Coder{&Answer{Ack{By: 7, Credit: 2, Taken: 900}, 1000}, &Close{}} {
+		e := examples()[0]
+		note := append(e.AppendHeader(nil), PackNote(nil, 1, 2, 3, body).Bytes...)
+		f.Add(note)
+		f.Add(note[:len(note)-1])
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got Frame
 		if !got.Parse(data) || got.Packet.Bytes == nil {
 			return
 		}
 		if got.Packet.Note() {
-			got.Packet.Body()
+			body, isAnswer := got.Packet.Body().(*Answer)
+			if m, isOne := got.Packet.Answer(); isOne != isAnswer || isOne && m != *body {
+				t.Fatalf("%+v is read as %+v", body, m)
+			}
 			return
 		}
 		p := &got.Packet

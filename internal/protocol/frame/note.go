@@ -28,6 +28,20 @@ func (p *Packet) Note() bool { return p.Number == 0 && p.Bytes != nil }
 // Body returns what a note says, or nil if that is malformed.
 func (p *Packet) Body() wire.Coder { return notes.Decode(p.Bytes[p.restAt:]) }
 
+// answerTag begins the body of an Answer.
+var answerTag = notes.Append(nil, &Answer{})[0]
+
+// Answer is Body for a note that may be one. It allocates nothing, since a call whose far end pauses has many.
+func (p *Packet) Answer() (m Answer, isOne bool) {
+	body := p.Bytes[p.restAt:]
+	if len(body) == 0 || body[0] != answerTag {
+		return m, false
+	}
+	c := wire.Reader(body[1:])
+	m.Code(&c)
+	return m, c.Err() == nil
+}
+
 // Bare reports whether a note is a well-formed body and nothing more.
 func (p *Packet) Bare() bool {
 	body := p.Body()
