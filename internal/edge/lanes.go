@@ -259,6 +259,7 @@ func (l *lane) signal(now mono.Time, room int) {
 		l.TakeOpenings(now, room)
 	}
 	l.dueAt, l.unkept = max(l.Flush(now), 1), true
+	l.keepChanges() // while they are in this processor's cache. Keeping then has too little left to need the crew.
 }
 
 // KeepChanges is a Proxy's.

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"baton/internal/base/cpu"
 	"baton/internal/edge"
 )
 
@@ -20,6 +22,18 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 			}
 		}
 		c.dismiss()
+	}
+}
+
+func TestAStepHasNoThreadThatWouldNotShortenIt(t *testing.T) {
+	c := &crew{helpers: make([]cpu.Bell, 7)}
+	for shares, want := range []int{1, 1, 2, 3, 4, 4, 4, 4, 8, 8} {
+		if got := c.threadsFor(8, time.Duration(shares)*workPerThread); got != want {
+			t.Errorf("%d shares of work get %d threads, not %d", shares, got, want)
+		}
+	}
+	if c.hastens = true; c.threadsFor(8, 2*workPerThread) != 8 {
+		t.Error("a loop that is short of time uses no more")
 	}
 }
 
