@@ -2,7 +2,6 @@ package pair
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -24,7 +23,7 @@ type mirror struct {
 	pending  []byte // the part of an item that has come
 	decoder  decoder
 	doubts   []uint64 // the turns that have a record of their deliveries
-	trimmed  progress // what the first of those records no longer has
+	trimmed  progress // how much of the first of those has gone
 
 	// missedAt is since when the active member has said that it misses its core, or zero. provenAt is when that answered this one, or zero.
 	missedAt, provenAt mono.Time
@@ -165,11 +164,12 @@ func (m *Member) settleDoubts(left uint64) {
 	}
 	for ; len(r.doubts) > 0 && r.doubts[0] <= left; r.doubts = r.doubts[1:] {
 		m.store.Delete(records.Deliveries, r.doubts[0])
+		m.store.Delete(records.Delivered, r.doubts[0])
 	}
 	m.store.Commit()
 }
 
-// trimDoubt follows word that some of a turn's packets have gone.
+// trimDoubt follows word that some of a turn's packets have gone. A late turn has a long list and hundreds of pieces, so the list stays.
 func (m *Member) trimDoubt(gone progress) {
 	r := &m.mirror
 	if len(r.doubts) == 0 || r.doubts[0] != gone.turn {
@@ -178,8 +178,8 @@ func (m *Member) trimDoubt(gone progress) {
 	if r.trimmed.turn != gone.turn {
 		r.trimmed = progress{turn: gone.turn}
 	}
-	if list := m.store.Get(records.Deliveries, gone.turn); gone.bytes > r.trimmed.bytes && gone.bytes-r.trimmed.bytes < uint64(len(list)) {
-		m.store.Put(records.Deliveries, gone.turn, slices.Clone(list[gone.bytes-r.trimmed.bytes:]))
+	if list := m.store.Get(records.Deliveries, gone.turn); gone.bytes > r.trimmed.bytes && gone.bytes < uint64(len(list)) {
+		m.store.Put(records.Delivered, gone.turn, binary.AppendUvarint(nil, gone.bytes))
 		m.store.Commit()
 		r.trimmed = gone
 	}

@@ -51,6 +51,24 @@ func TestATurnSendsOnlyTheLastVersionOfARecord(t *testing.T) {
 	}
 }
 
+// Bug 3300: the mirror wrote the rest of the list again for each piece, and so fell further behind a member that was late.
+func TestAMirrorWritesLittleForEachPieceOfALateTurn(t *testing.T) {
+	const turn, listBytes, pieces = 5, 300_000, 500
+	m := &Member{store: records.Open(new(records.Heap)), mirror: mirror{doubts: []uint64{turn}}}
+	m.store.Put(records.Deliveries, turn, make([]byte, listBytes))
+	m.store.Commit()
+	before := m.store.Bytes()
+	for piece := range uint64(pieces) {
+		m.trimDoubt(progress{turn, piece * listBytes / pieces})
+	}
+	if grown := m.store.Bytes() - before; grown > 2*listBytes || m.mirror.trimmed.bytes != listBytes-listBytes/pieces {
+		t.Errorf("it has taken %d more bytes, and knows of %+v", grown, m.mirror.trimmed)
+	}
+	if m.settleDoubts(turn); m.store.Len(records.Deliveries)+m.store.Len(records.Delivered) != 0 {
+		t.Error("it keeps a record of a turn that has left")
+	}
+}
+
 func FuzzAnyChangesAreAppliedOrRefused(f *testing.F) {
 	f.Add([]byte{0, byte(records.Counters), 1, inWords, 3, 3, 1, 1})
 	f.Add([]byte{0, 1, whole, 1, 7})

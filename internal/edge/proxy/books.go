@@ -97,13 +97,15 @@ func NoteUnsentTurns(s *records.Store, mayHear bool) {
 	forgetLastPiece(s)
 	var pieces Pieces
 	for turn, list := range s.All(records.Deliveries) {
-		for ; len(list) >= deliveryBytes; list = list[deliveryBytes:] {
+		sent, _ := binary.Uvarint(s.Get(records.Delivered, turn))
+		for list = list[min(sent, uint64(len(list))):]; len(list) >= deliveryBytes; list = list[deliveryBytes:] {
 			label := udp.Label{binary.LittleEndian.Uint64(list), uint64(binary.LittleEndian.Uint32(list[8:])) << fromShift}
 			mayHear = mayHear && !pieces.Begins(label)
 			noteUnsent(s, label, mayHear)
 		}
 		mayHear = false
 		s.Delete(records.Deliveries, turn)
+		s.Delete(records.Delivered, turn)
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	Origin     Kind = 8 + iota // there is one, to show that the records have not been wiped
 	Deliveries                 // at a mirror: a turn's packets that may not have been sent, by that turn
 	Documents                  // there is one, with the signed files that the edge goes by
+	Delivered                  // at a mirror: how many bytes of such a list are known to have been sent, by its turn
 )
 
 // The front's are from 16. See sctp/assoc/keep.go.
