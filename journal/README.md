@@ -32,7 +32,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 ## Speed and scale
 
 - **Cost is measured against [the hardware's limit](towards-the-roofline.md):** for [a call](cost-of-a-call.md), [a handover](handover-cost.md) and [an edge](edge-cost.md).
-- **An edge has [lanes](lanes.md),** and checks a steady call [once in an interval](a-calls-interval.md). [A trunk to its core](no-trunk.md) lost. [One that falls behind](an-edge-that-falls-behind.md) must not blame its links or its core. [Its turns](an-edges-turns.md) are 4 ms long.
+- **An edge has [lanes](lanes.md),** and checks a steady call [once in an interval](a-calls-interval.md). [A trunk to its core](no-trunk.md) lost. [One that falls behind](an-edge-that-falls-behind.md) must not blame its links or its core. [Its turns](an-edges-turns.md) are 4 ms long. [What a frame causes there](a-frames-steps.md) says why it is still far from its floor.
 - **Leadership and calls leave [a slow machine](slow-machines.md),** which knows itself by how late it wakes.
 - **Many machines showed what one could not:** [235 of them](many-machines.md), [a carrier's peak](peak-with-recorders.md) and [300 cores](growth-on-many-machines.md).
 

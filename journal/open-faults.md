@@ -47,3 +47,4 @@ These cost time or packets. "Only read" means that no test shows it. The others 
 | 612 | Only read: an unheard gateway drops a new pool's packets, and one that restarts with no home is not ready |
 | 394, 505 | Only read: clock steps that cancel make old datagrams young, and a fast clock costs second legs |
 | 392 | Only read: messages take 2 s behind a policer, and nothing throttles the radio |
+| 3301 | In three runs with 8,000 to 14,000 UEs, one to three registered 15 s late. They were among the first, under a second after their edge had started. It may be a gap in the fix of 2980, between a registration's end and the request for a session. Twelve shorter trials did not show it. |
