@@ -1110,6 +1110,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3100 | [A gNB's answers to an edge's last process proved lost packets of the next](late-proof.md#each-write-off-and-whose-lateness-it-was) | Fixed | `TestASuccessorTakesNoAnswerToItsPredecessorForItsOwn` |
 | 3101 | [A UE that left a stalled gNB was not billed for what that then delivered](late-proof.md#a-ue-that-leaves-a-silent-gnb) | Fixed, unless its credit is nearly spent | `TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft` |
 | 3102 | [A forwarded packet that the source could not pass on stayed billed](late-proof.md#forwarded-packets-3041) | Fixed | `TestAPacketThatTheSourceCannotPassOnIsNotBilled` |
+| 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
+| 3380 | [A full edge's queue stood at 160 ms, and its newer calls had no frame at all behind it](short-queues-at-a-full-edge.md) | Fixed | `TestAQueueThatStandsIsCutShortAndOneStallLosesNothing`, `TestShedding` |
+| 3381 | [An edge ended calls for frames that a storm's signalling had cost, and halved them again before that had shown](short-queues-at-a-full-edge.md) | Fixed | `TestShedding` |
+| 3382 | [A full target refused a call only after it had been sent that call's voice, last states and repeats](short-queues-at-a-full-edge.md) | Fixed | `TestShedding` |
+| 3383 | [A loop that kept being paused signalled for 300 ms in one turn](short-queues-at-a-full-edge.md) | Fixed | `TestSignallingEndsItsTurnThoughItKeepsBeingPaused` |
 | 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
 | 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
 | 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |

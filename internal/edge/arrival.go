@@ -24,7 +24,11 @@ func (e *Edge) incoming(event *proxy.Event) {
 	switch note := notes.Decode(event.Data).(type) {
 	case *requestNote:
 		e.proxy.KeepWayBack(e.now, event.UE, e.now.Add(note.coveredFor))
-		e.prepare(e.adopt(event, note.context), note)
+		u := e.adopt(event, note.context)
+		if note.needsPlace {
+			e.promisePlace(u)
+		}
+		e.prepare(u, note)
 	case *idleNote:
 		e.incomingIdle(event, note)
 	default:
@@ -84,7 +88,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	}
 	c.notAdmitted = c.tunnels.open() &^ taken
 	e.closeTunnels(c, c.notAdmitted)
-	ready := &readyNote{notAdmitted: c.notAdmitted, container: m.Container}
+	ready := &readyNote{notAdmitted: c.notAdmitted, container: m.Container, noPlace: e.isRefused(u) && u.departure == nil}
 	for n := range taken.All() {
 		e.setDownlink(c, n, found[n].Downlink, found[n].Flows)
 		if f := e.takeForwarding(c, n, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
@@ -164,6 +168,7 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 		e.leaveProbeCounts(u)
 	}
 	e.keepCall(u)
+	e.endPromise(u)
 	e.hurryFor(u)
 	e.stay(u)
 	e.takeCrossed(u, crossed)

@@ -30,7 +30,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 	found := e.wanted.Find(&e.tunnels)
 	drops := func(i int) bool {
 		c, waited := found[i], batch[i].Waited
-		return waited > patience && c != nil && (c.ue == nil || !e.spares(c.ue, c.ue.voice.spoke, waited, patience))
+		return e.isLate(waited, patience) && c != nil && !e.sparesUplink(c, &batch[i], patience)
 	}
 	prefetch := func(i, link int) {
 		if link < linksToJudge || !drops(i) {
@@ -49,6 +49,10 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 			continue
 		}
 		e.takeN3(now, d.From, d.Data, found[i])
+		if c := found[i]; c != nil && c.ue != nil && e.isLate(d.Waited, patience) {
+			c.ue.voice.sparedUp = now
+			e.thinUplink(c.ue, n2.TEID(gtpu.TEIDOf(d.Data)))
+		}
 		if c := found[i]; c != nil && c.ue != nil && c.ue.departure.isUnseen() && d.Waited < seenWithin && isUplink(&c.tunnels, d.Data) {
 			e.seen(c.ue)
 		}
@@ -60,12 +64,14 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 // noteShed follows the dropping of a stale datagram of uplink. A call that has no place is refused all the same, or its
 // downlink would keep coming for as long as that kept the edge behind.
 func (e *Edge) noteShed(u *ue, datagram []byte) {
-	if u != nil && !u.voice.inCall && e.hasNoPlace() && e.isDueRenewal(u) {
-		if m, _ := gtpu.Parse(datagram); isVoice(m.Payload) && u.voice.heldUntil == 0 {
-			e.refuseCall(u)
-		} else {
-			e.renewRefusal(u, m.Payload)
+	if u != nil && !u.voice.inCall && (e.now < u.voice.heldUntil || e.hasNoPlace(u)) {
+		m, _ := gtpu.Parse(datagram)
+		if far := session.Packet(m.Payload).Destination(); isVoice(m.Payload) && !e.admitsCall(u, far) {
+			e.renewRefusal(u, n2.TEID(m.TEID), far)
 		}
+	}
+	if u != nil {
+		e.thinUplink(u, n2.TEID(gtpu.TEIDOf(datagram)))
 	}
 	if u == nil || !e.isRefused(u) { // or it would have been dropped in any case
 		e.budget.current.shed++
@@ -117,9 +123,6 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 // FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them. It sheds as FromGNBs does.
 func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
-	for ; len(batch) > 0 && e.budget.swamps(batch[0].Waited, patience); batch = batch[1:] { // next to none of their packets is read
-		shed += e.fromCore(now, batch[0], patience)
-	}
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
 	for _, d := range batch {
 		shed += e.fromCore(now, d, patience)
@@ -129,8 +132,8 @@ func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Durat
 }
 
 func (e *Edge) fromCore(now mono.Time, d udp.Datagram, patience time.Duration) (shed uint64) {
-	if d.Waited > patience {
-		e.now, e.budget.waited, e.budget.patience = now, d.Waited, patience
+	if e.isLate(d.Waited, patience) {
+		e.now, e.shedding.waited, e.shedding.patience = now, d.Waited, patience
 		shed = e.proxy.ReceiveStale(now, d, e.sparesDownlink)
 	} else {
 		e.proxy.Receive(now, d)

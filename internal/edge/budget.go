@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/triage"
+	"baton/internal/edge/n2"
 	"baton/internal/model/session"
 )
 
@@ -29,23 +30,25 @@ const (
 	totalPercent = 90
 	// A new budget is keptPercent of what the edge has just carried.
 	keptPercent = 90
+	// To end calls is itself work, and shows only after endingTakes.
+	endingTakes = 500 * time.Millisecond
 	// Calls from before it are ended too only if their own packets have been dropped in swampedFor measures.
 	swampedFor = 3
 	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
 	packetsPercent = 60
+	// Packets can have fullPercent of the time, once a storm's signalling has passed.
+	fullPercent = 80
 	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
-	// It does not rise while signalling has waited signallingLags.
+	// It does not rise while signalling has waited signallingLags, or for as long after a loss, or while manyWaking UEs wait.
 	risePercent    = 3
 	signallingLags = 250 * time.Millisecond
+	manyWaking     = 32
 	budgetLasts    = 10 * time.Second
 	// The calls that began within surgeTakes before a shortage, or earlier in the same surge, are taken for its cause.
-	// The others' packets may wait seniorPatience times as long.
-	surgeTakes     = 2 * time.Second
-	seniorPatience = 2
-	// A call has a frame each way in every carryEvery, though that is stale.
-	carryEvery = 100 * time.Millisecond
-	// UselessAfter is too long a wait for the packets of any call.
-	UselessAfter = time.Second
+	// The others are senior.
+	surgeTakes = 2 * time.Second
+	// Once a shortage beside senior calls has lasted swampedFor measures, the calls may grow only by growthPercent while it is proved.
+	growthPercent = 20
 	// While they send under one part in outnumberedBy of the uplink, to drop theirs would cure nothing. They then wait twice as long again, and none is ended.
 	outnumberedBy = 4
 	framesPerS    = 50
@@ -57,19 +60,26 @@ const (
 
 // budget is how many calls the edge has time for.
 type budget struct {
-	calls            int // or zero for any number
-	elsewhere        int // how many calls the edge's other lanes had when they last met
-	refusedAt        mono.Time
-	surgedAt         mono.Time     // calls from then and before are senior
-	waited, patience time.Duration // of the stale datagram that is being read
-	outnumbered      bool          // the senior calls were, when packets were last dropped
-	untold           []refusedCall // whose gateways are told in the next Flush
+	calls       int       // or zero for any number
+	ceiling     int       // stands in for that during a shortage, or zero
+	promised    int       // places, to calls that are being handed over
+	elsewhere   places    // of the edge's other lanes, when they last met
+	endedAt     mono.Time // when it last ended calls
+	refusedAt   mono.Time
+	surgedAt    mono.Time     // calls from then and before are senior
+	outnumbered bool          // the senior calls were, when packets were last dropped
+	untold      []refusedCall // whose gateways are told in the next Flush
 
 	since    mono.Time
-	current  load // since then
-	shortage load // of the measures that have dropped packets
-	short    int  // how many more of those than of others there have lately been
+	current  load      // since then
+	shortage load      // of the measures that have dropped packets
+	shortAt  int       // so many calls it had at the first
+	shedAt   mono.Time // the end of the last
+	short    int       // how many more of those than of others there have lately been
 }
+
+// places counts calls.
+type places struct{ taken, promised int }
 
 type refusedCall struct {
 	ue  *ue
@@ -90,6 +100,20 @@ func (l load) plus(m load) load {
 
 func (l load) lostPercent() int { return int(100 * l.shed / max(l.carried+l.shed, 1)) }
 
+// lastingPercent returns how much would be lost even if signalling and stalls left the packets their time.
+func (l load) lastingPercent() int {
+	lost := l.lostPercent()
+	if spare := float64(l.over) * fullPercent / 100 / float64(max(l.took, l.over/100)); spare > 1 && lost < totalPercent {
+		return max(100-int(float64(100-lost)*spare), 0)
+	}
+	return lost
+}
+
+// isShort reports whether fewer calls would have fared better. To end some would not cure a flood of data.
+func (l load) isShort() bool {
+	return l.shed > 0 && 2*l.voice > l.carried && (l.lastingPercent() > 0 || l.swamped > 0) || l.lostPercent() >= totalPercent
+}
+
 // fitting returns how many calls would fit, if so many have made this load.
 func (l load) fitting(calls int) int {
 	return int(float64(calls) * float64(l.over) * packetsPercent / 100 / float64(max(l.took, l.over/100)))
@@ -97,46 +121,6 @@ func (l load) fitting(calls int) int {
 
 func (e *Edge) isSenior(u *ue) bool {
 	return u != nil && u.voice.inCall && u.voice.since <= e.budget.surgedAt
-}
-
-// swamps reports whether a wait is too long for the senior calls' packets too.
-func (b *budget) swamps(waited, patience time.Duration) bool {
-	if waited >= UselessAfter {
-		return true
-	}
-	if b.outnumbered {
-		waited /= seniorPatience
-	}
-	return waited/seniorPatience >= patience
-}
-
-// spares reports whether a stale packet of a call is carried all the same. carriedAt is when the last was, in that direction.
-// A call outlives the loss of most of its frames, and not a silence.
-func (e *Edge) spares(u *ue, carriedAt mono.Time, waited, patience time.Duration) bool {
-	if !u.voice.inCall || waited >= UselessAfter {
-		return false
-	}
-	inTime, isDue := !e.budget.swamps(waited, patience), e.now.Sub(carriedAt) >= carryEvery
-	if e.isSenior(u) {
-		return inTime || isDue
-	}
-	return inTime && isDue
-}
-
-// sparesDownlink reports whether a stale packet for a phone is to be read. A few of a refused call's are, or its gateway would never be told.
-func (e *Edge) sparesDownlink(slot int) bool {
-	if slot >= len(e.receivers) || e.receivers[slot] == nil {
-		return false
-	}
-	u, b := e.receivers[slot], &e.budget
-	spared := e.spares(u, u.voice.listened, b.waited, b.patience)
-	if e.isRefused(u) {
-		spared = e.now.Sub(max(u.voice.toldAt, u.voice.listened)) >= retellAfter
-	}
-	if spared && !e.isSenior(u) { // it may not be delivered, and then all that follow would be read
-		u.voice.listened = e.now
-	}
-	return spared
 }
 
 func (b *budget) noteQueue(batch []udp.Datagram, patience time.Duration) {
@@ -160,7 +144,13 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 	measure := b.current
 	measure.over = min(now.Sub(b.since), 2*measureOver)
 	b.since, b.current = now, load{}
-	if measure.shed > 0 && 2*measure.voice > measure.carried || measure.lostPercent() >= totalPercent { // to end calls would not cure a flood of data
+	if measure.shed > 0 {
+		b.shedAt = now
+	}
+	if now.Sub(b.endedAt) < endingTakes {
+		return
+	}
+	if measure.isShort() {
 		e.fallShort(measure)
 	} else {
 		e.keepUp(measure)
@@ -172,10 +162,10 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 
 // proofTakes returns how many measures the shortage must last before calls are ended.
 func (b *budget) proofTakes(calls, seniors int) int {
-	switch alike := seniors == 0 || seniors > calls*9/10; {
-	case b.calls != 0 && b.shortage.shed > b.shortage.carried: // a budget needs no second proof
+	switch alike, lost := areAlike(calls, seniors), b.shortage.lastingPercent(); {
+	case b.calls != 0 && lost > 50 && b.shortage.swamped >= swampedFor: // a budget needs no second proof
 		return swampedFor
-	case b.shortage.lostPercent() < lightPercent && (alike || b.shortage.swamped < swampedFor):
+	case lost < lightPercent && (alike || b.shortage.swamped < 2*swampedFor):
 		return lightFor
 	case b.calls == 0 && alike && b.shortage.lostPercent() < totalPercent:
 		return sharedFor
@@ -183,15 +173,22 @@ func (b *budget) proofTakes(calls, seniors int) int {
 	return shortFor
 }
 
+func areAlike(calls, seniors int) bool { return seniors == 0 || seniors > calls*9/10 }
+
 func (e *Edge) fallShort(measure load) {
 	b := &e.budget
 	if b.calls == 0 && b.short == 0 {
 		b.surgedAt = triage.SurgeBegan(b.surgedAt, e.callBeginnings())
 	}
-	b.short++
+	if b.short++; b.short == 1 {
+		b.shortAt = e.callCount()
+	}
 	b.shortage = b.shortage.plus(measure)
 	calls, seniors := e.callCount(), e.seniorCalls()
 	b.outnumbered = float64(outnumberedBy*seniors*framesPerS)*b.shortage.over.Seconds() < float64(b.shortage.uplink)
+	if b.ceiling == 0 && b.short >= swampedFor && !areAlike(calls, seniors) {
+		b.ceiling = b.shortAt + b.shortAt*growthPercent/100
+	}
 	if b.short < b.proofTakes(calls, seniors) {
 		return
 	}
@@ -204,8 +201,12 @@ func (e *Edge) fallShort(measure load) {
 	default: // most of the load may be the refused calls'
 		least = min(least, calls*3/4)
 	}
-	b.calls = max(calls*(100-b.shortage.lostPercent())*keptPercent/(100*100), least, 1)
-	b.short, b.shortage, b.refusedAt = 0, load{}, e.now
+	lost := b.shortage.lastingPercent()
+	if b.shortage.swamped >= 2*swampedFor && !areAlike(calls, seniors) { // the senior calls cannot wait for the storm to pass
+		lost = b.shortage.lostPercent()
+	}
+	b.calls = max(calls*(100-lost)*keptPercent/(100*100), least, 1)
+	b.short, b.shortage, b.ceiling, b.refusedAt, b.endedAt = 0, load{}, 0, e.now, e.now
 	newestFirst := slices.SortedFunc(e.allCallers, func(u, v caller) int {
 		return cmp.Or(cmp.Compare(v.voice.since, u.voice.since), cmp.Compare(v.address, u.address))
 	})
@@ -240,12 +241,12 @@ func (e *Edge) keepUp(measure load) {
 	if b.short > 0 {
 		return
 	}
-	b.shortage = load{}
+	b.shortage, b.ceiling = load{}, 0
 	if b.calls == 0 || e.now.Sub(b.refusedAt) >= budgetLasts {
 		b.calls = 0
 		return
 	}
-	if e.Waited(e.now) >= signallingLags {
+	if e.Waited(e.now) >= signallingLags || e.whole != nil && e.whole.Waking() >= manyWaking || e.now.Sub(b.shedAt) < signallingLags {
 		return
 	}
 	b.calls = max(b.calls, min(measure.fitting(e.callCount()), b.calls+b.calls*risePercent/100+1))
@@ -262,17 +263,45 @@ func (e *Edge) admitsCall(u *ue, far session.Address) bool {
 		u.voice.heldUntil = 0
 	case e.now < u.voice.heldUntil:
 		return false
-	case e.hasNoPlace():
+	case e.hasNoPlace(u):
 		e.refuseCall(u)
 		return false
 	}
 	return true
 }
 
+// promisePlace is admitsCall for a call that another edge wants to hand over. That edge stops the downlink of one that is refused,
+// before any of it has come here.
+func (e *Edge) promisePlace(u *ue) {
+	if e.hasNoPlace(u) {
+		e.refuseCall(u)
+		u.voice.toldAt = e.now
+		e.proxy.MoveWithoutCall(u.phone)
+		return
+	}
+	u.voice.promised = true
+	e.budget.promised++
+}
+
+func (e *Edge) endPromise(u *ue) {
+	if u.voice.promised {
+		u.voice.promised = false
+		e.budget.promised--
+	}
+}
+
+// needsPlace reports whether a UE is in a call that an edge may refuse.
+func (e *Edge) needsPlace(u *ue) bool { return u.voice.inCall && !e.isEmergencyCall(u, u.voice.peer) }
+
 func (e *Edge) refuseCall(u *ue) {
 	e.counters[CallsRefused]++
-	e.setInCall(u, false)
 	e.budget.refusedAt = e.now
+	e.holdCall(u)
+}
+
+// holdCall stops a call until it may try again.
+func (e *Edge) holdCall(u *ue) {
+	e.setInCall(u, false)
 	u.voice.heldUntil = e.now.Add(triage.RedialAfter*3/4 + e.within(triage.RedialAfter/2))
 	if u.voice.peer != 0 { // its downlink may be dropped unread
 		e.stopDownlink(u, u.voice.peer)
@@ -282,21 +311,28 @@ func (e *Edge) refuseCall(u *ue) {
 // isRefused reports whether a UE's call has no place, and would get none if it tried again.
 func (e *Edge) isRefused(u *ue) bool {
 	v := &u.voice
-	return e.now < v.heldUntil || v.heldUntil != 0 && !v.inCall && e.hasNoPlace()
+	return e.now < v.heldUntil || v.heldUntil != 0 && !v.inCall && e.hasNoPlace(u)
 }
 
-func (e *Edge) hasNoPlace() bool {
-	return e.budget.calls != 0 && len(e.callers)+e.budget.elsewhere >= e.budget.calls
+// hasNoPlace lets a call that has been promised one go ahead of the others.
+func (e *Edge) hasNoPlace(u *ue) bool {
+	b := &e.budget
+	taken, most := len(e.callers)+b.elsewhere.taken, cmp.Or(b.calls, b.ceiling)
+	if !u.voice.promised {
+		taken += b.promised + b.elsewhere.promised
+	}
+	return most != 0 && taken >= most
 }
 
 func (e *Edge) isDueRenewal(u *ue) bool { return e.now.Sub(u.voice.toldAt) >= renewEvery }
 
 // renewRefusal follows a refused call's uplink, read or not. A gateway that tried again would send until the edge had reached that in its queue.
-func (e *Edge) renewRefusal(u *ue, packet session.Packet) {
-	if e.isDueRenewal(u) && isVoice(packet) {
+func (e *Edge) renewRefusal(u *ue, teid n2.TEID, far session.Address) {
+	if e.isDueRenewal(u) {
 		e.budget.refusedAt = e.now
-		e.stopDownlink(u, packet.Destination())
+		e.stopDownlink(u, far)
 	}
+	e.shutUplink(teid, doorNote{min(e.now.Add(refusedOpensEvery), u.voice.heldUntil, u.voice.toldAt.Add(renewEvery)), far, refused})
 }
 
 // stopDownlink follows a voice packet for a UE whose call has no place. It is called from within the proxy.
@@ -309,7 +345,9 @@ func (e *Edge) stopDownlink(u *ue, far session.Address) {
 
 func (e *Edge) tellGateways() {
 	for _, c := range e.budget.untold {
-		e.proxy.RefuseVoice(e.now, c.ue.phone, c.far)
+		if !e.proxy.RefuseVoice(e.now, c.ue.phone, c.far) { // it is between two cores
+			c.ue.voice.toldAt = e.now.Add(refuseEvery - renewEvery)
+		}
 	}
 	clear(e.budget.untold)
 	e.budget.untold = e.budget.untold[:0]

@@ -77,6 +77,7 @@ type callBench struct {
 
 	inLoop, inLanes, inStream time.Duration
 	heard                     int
+	behindBy                  time.Duration // how long its datagrams have waited
 }
 
 // sent is a turn's datagrams, which cost no allocation.
@@ -206,6 +207,11 @@ func (c *callBench) tick(n int) {
 		read.add(c.tunnel, datagram)
 	}
 	c.fromGNBs = append(c.fromGNBs, read.all...)
+	for _, batch := range [][]udp.Datagram{c.fromCore, c.fromGNBs} {
+		for i := range batch {
+			batch[i].Waited = c.behindBy
+		}
+	}
 	began := time.Now()
 	c.turn()
 	c.inLoop += time.Since(began)

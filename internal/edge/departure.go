@@ -104,6 +104,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	if e.topology.CoreOfEdge(u.window.to) == e.topology.CoreOfEdge(edge) {
 		request.coveredFor = max(e.plan.at(u.window.closesUnixMs).Sub(e.now), 0)
 	}
+	request.needsPlace = e.needsPlace(u)
 	e.proxy.Prepare(e.now, u.phone, edge, notes.Append(nil, request))
 }
 
@@ -115,6 +116,10 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	}
 	if !d.local && (e.awaitsTarget(u, ready) || !e.lend(u)) {
 		return
+	}
+	if ready.noPlace && e.needsPlace(u) {
+		e.holdCall(u)
+		e.proxy.MoveWithoutCall(u.phone)
 	}
 	e.hurryFor(u)
 	e.proxy.ExpectStragglers(u.phone)

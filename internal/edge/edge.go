@@ -94,6 +94,8 @@ type Edge struct {
 	entrance     entrance
 	census       census
 	budget       budget
+	shedding     shedding
+	door         door
 	plan         plan
 	callers      map[session.Address]*ue // those that are in a call
 	leavers      leavers

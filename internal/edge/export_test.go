@@ -235,3 +235,13 @@ func (s *Lanes) DropCopyOfFirst(now mono.Time) {
 	e := s.first()
 	e.proxy.Standby(now, e.residents[0].phone, 0, false)
 }
+
+// RefuseAll leaves the edge a place for one call.
+func (s *Lanes) RefuseAll(now mono.Time) {
+	s.SetBudget(now, 1)
+	s.all(now, func(e *Edge) {
+		for _, u := range e.callers {
+			e.refuseCall(u)
+		}
+	})
+}

@@ -224,10 +224,14 @@ func (e *Edge) pressAll(now mono.Time) {
 }
 
 func (s *Lanes) shareBudget() {
-	led, calls := &s.front.budget, s.front.callCount()
+	led, all := &s.front.budget, places{}
+	for _, l := range s.lanes {
+		all = places{all.taken + len(l.callers), all.promised + l.budget.promised}
+	}
 	for _, l := range s.lanes {
 		b := &l.budget
-		b.calls, b.elsewhere, b.surgedAt, b.outnumbered = led.calls, calls-len(l.callers), led.surgedAt, led.outnumbered
+		b.calls, b.ceiling, b.surgedAt, b.outnumbered = led.calls, led.ceiling, led.surgedAt, led.outnumbered
+		b.elsewhere = places{all.taken - len(l.callers), all.promised - b.promised}
 	}
 }
 

@@ -22,6 +22,7 @@ type requestNote struct {
 	// coveredFor is what is left of the window in which the UE moves, or zero. So long the source's core is its refuge.
 	coveredFor time.Duration
 	direct     bool // forwarded packets go straight from gNB to gNB
+	needsPlace bool // for its call
 }
 
 // readyNote says that the gNB is prepared.
@@ -29,6 +30,7 @@ type readyNote struct {
 	notAdmitted session.Networks
 	forwarding  []n2.SessionForwarding
 	container   []byte
+	noPlace     bool // for the call
 }
 
 // failureNote says that the gNB will not be prepared.
@@ -141,6 +143,7 @@ func (n *requestNote) Code(c *wire.Codec) {
 	c.Bytes(&n.container)
 	wire.Int(c, &n.coveredFor)
 	c.Bool(&n.direct)
+	c.Bool(&n.needsPlace)
 }
 
 func (n *readyNote) Code(c *wire.Codec) {
@@ -155,6 +158,7 @@ func (n *readyNote) Code(c *wire.Codec) {
 		})
 	})
 	c.Bytes(&n.container)
+	c.Bool(&n.noPlace)
 }
 
 func (n *failureNote) Code(c *wire.Codec) { codeCause(c, &n.cause) }

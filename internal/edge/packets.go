@@ -76,9 +76,9 @@ func (e *Edge) carryUplink(c *connection, n session.Network, packet session.Pack
 	}
 	e.markUplink(c.ue, n, packet)
 	if c.ue != nil && isVoice(packet) {
-		c.ue.voice.peer = packet.Destination()
+		e.setPeer(c.ue, packet.Destination())
 		if !e.voiceHeard(c.ue, n, c.ue.voice.peer) {
-			e.renewRefusal(c.ue, packet)
+			e.renewRefusal(c.ue, c.tunnels[n].teid, c.ue.voice.peer)
 			return
 		}
 	}
@@ -116,6 +116,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet
 	c, t, flow := u.conn, &u.conn.tunnels[n], n2.DataFlow
 	if e.isVoiceFor(u, n, packet) {
 		e.listened(u)
+		e.thinDownlink(u)
 		if far := session.Packet(packet).Source(); !e.voiceHeard(u, n, far) {
 			e.stopDownlink(u, far) // its voice flow is about to go, and that message may overtake this packet
 		} else if t.flows.Has(n2.VoiceFlow) {

@@ -91,7 +91,7 @@ func (s router) Route(to records.Lane, a proxy.Arrival) {
 // ReceivePriority is a Proxy's. The lanes act in Carry.
 func (s *Lanes) ReceivePriority(now mono.Time, datagrams []udp.Datagram) {
 	for i, d := range datagrams {
-		if !s.steerRadio(now, d, func(l *lane) *batch { return &l.urgent }) {
+		if !s.steerRadio(now, d, UselessAfter, func(l *lane) *batch { return &l.urgent }) {
 			s.front.proxy.ReceivePriority(now, datagrams[i:i+1])
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Lanes) FromCore(now mono.Time, datagrams []udp.Datagram, patience time.
 	}
 	for i, d := range datagrams {
 		memory.Ahead(i, len(datagrams), 2, 1, func(d, link int) { s.steering.prefetch(datagrams[d].Data, link) })
-		if !s.steerRadio(now, d, func(l *lane) *batch { return &l.fromCore }) {
+		if !s.steerRadio(now, d, patience, func(l *lane) *batch { return &l.fromCore }) {
 			s.front.proxy.Receive(now, d)
 		}
 	}
@@ -128,7 +128,7 @@ func (s *steering) prefetch(datagram []byte, link int) {
 }
 
 // steerRadio reports false for a datagram that is not the radio's. It gives each sealed record to its session's lane, and any other to all.
-func (s *Lanes) steerRadio(now mono.Time, d udp.Datagram, queue func(*lane) *batch) bool {
+func (s *Lanes) steerRadio(now mono.Time, d udp.Datagram, patience time.Duration, queue func(*lane) *batch) bool {
 	r := &s.steering.reader
 	if !r.Reset(d.Data) {
 		return false
@@ -140,11 +140,13 @@ func (s *Lanes) steerRadio(now mono.Time, d udp.Datagram, queue func(*lane) *bat
 			b.add(now, udp.Datagram{From: d.From, Data: r.Head(), Waited: d.Waited})
 		}
 		begun[l.number-1] = true
+		s.steering.packets++
 		b.lengthen(r.Bytes())
 	}
-	for ; r.Next(); s.steering.packets++ {
+	for r.Next() {
 		if r.Kind != radio.KindClear {
-			if number := (router{s}).LaneOf(r.Session); number != 0 {
+			number := (router{s}).LaneOf(r.Session)
+			if number != 0 && (r.Kind != radio.KindPacket || !s.lanes[number-1].stopsDownlink(now, r.Session, d.Waited, patience)) {
 				give(s.lanes[number-1])
 			}
 			continue
@@ -172,8 +174,10 @@ func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.
 	}
 	for _, d := range datagrams {
 		if gtpu.IsForTunnel(d.Data) {
-			s.laneNamed(gtpu.TEIDOf(d.Data)).fromGNBs.add(now, d)
-			s.steering.packets++
+			if l := s.laneNamed(gtpu.TEIDOf(d.Data)); !l.stopsUplink(now, &d, patience) {
+				l.fromGNBs.add(now, d)
+				s.steering.packets++
+			}
 			s.steering.forwarded = s.steering.forwarded || gtpu.TEIDOf(d.Data)&gtpu.Forwarding != 0
 		} else {
 			s.signalledOnN3(now, d)

@@ -204,6 +204,7 @@ func (e *Edge) commandNow(u *ue) {
 // setInCall notes whether a UE is in a call.
 func (e *Edge) setInCall(u *ue, inCall bool) {
 	u.voice.inCall = inCall
+	e.endPromise(u)
 	if inCall {
 		e.callers[u.address] = u
 	} else if e.callers[u.address] == u {

@@ -30,13 +30,16 @@ type voiceWatch struct {
 	listened  mono.Time  // and was last sent some
 	awaitedBy *departure // whose command waits for its next frame, or nil
 	inCall    bool
+	promised  bool             // a place, while it is handed to this edge
 	on        session.Networks // the sessions that carry the call
 	heardOn   [session.NetworkCount]mono.Time
 	peer      session.Address // that it last sent voice to
 	heldUntil mono.Time       // its call has been refused: see budget.go
 	since     mono.Time       // when its call began here
 	toldAt    mono.Time       // when its gateway was last told of a refusal
-	timer     timer           // runs while inCall
+	// sparedUp and sparedDown are when a stale packet was last read: see shedding.go.
+	sparedUp, sparedDown mono.Time
+	timer                timer // runs while inCall
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.
 	asked    pduSession
 	modified bool

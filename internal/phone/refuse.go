@@ -8,10 +8,10 @@ import (
 )
 
 // RefuseVoice tells the gateway for an address that there is no room for the voice to a phone. No core lets it say so to another phone.
-// The note is stamped for that gateway, which then holds the voice back at once.
-func (b *Beam) RefuseVoice(now mono.Time, i Index, far session.Address) {
+// The note is stamped for that gateway, which then holds the voice back at once. It reports false while the phone can send no note.
+func (b *Beam) RefuseVoice(now mono.Time, i Index, far session.Address) bool {
 	if b.cfg.Topology.AnchorOf(far) != 0 {
-		return
+		return true
 	}
 	p := b.at(now, i)
 	var gateway frame.Incarnation
@@ -20,4 +20,5 @@ func (b *Beam) RefuseVoice(now mono.Time, i Index, far session.Address) {
 	}
 	p.flows.standing = triage.Call{} // so that its next frame, as a new call's, ends that hold
 	p.sendNote(far, gateway, false, &frame.Full{})
+	return p.sendsNotes()
 }

@@ -124,10 +124,12 @@ func (l *loop) turn(limit mono.Time) {
 	l.figures.shed += l.edge.Carry(now)
 	now = mono.Now()
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
+	l.pressure.queue.note(now, l.waited, waitsFrom < notBefore)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
-	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
+	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed || l.pressure.haste(now) > 0 {
 		l.press(now)
 	}
+	l.edge.SetHaste(l.pressure.haste(now))
 	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)
 	}
@@ -198,12 +200,12 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 		l.signalPiece(now, 0)
 		return
 	}
-	for more := true; more; {
-		l.signalPiece(now, eventsPerTurn)
+	for first, more := now, true; more; {
+		l.signalPiece(now, eventsPerTurn>>l.pressure.haste(now))
 		began := now
 		now = mono.Now()
 		l.pressure.signalled(began, now, l.unfinished, max(l.front.Waited(now), l.edge.Waited(now)))
-		more = crowded && l.unfinished && l.pressure.owesSignalling(now)
+		more = crowded && l.unfinished && l.pressure.signalsOn(first, now)
 	}
 }
 
@@ -217,7 +219,7 @@ func (l *loop) signalPiece(now mono.Time, room int) {
 		if !l.front.HasUrgent() {
 			l.edge.HeardN2(l.n2ReadAt)
 		}
-		l.edge.TakeOpenings(now, room/openingCost)
+		l.edge.TakeOpenings(now, (room+openingCost-1)/openingCost)
 	}
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
 	l.unfinished = l.dueAt <= now+1 || l.takesN2() && (l.front.Queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0)

@@ -17,10 +17,12 @@ import (
 //  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core,
 //     which are a quarter of their cost. Half that share is enough while signalling has been behind for laggingAfter.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
+//     For each further shareOver in which its queue stands, it halves that patience, up to mostHaste times.
 const (
 	yieldAfter                = 3 * time.Millisecond
 	leastPercent, mostPercent = 12, 75
 	waitPerPercent            = 20 * time.Millisecond
+	signalsFor                = 5 * packetsFor
 	wakingWaitsAfter          = 20 * time.Millisecond
 	wakingShare               = 8
 	laggingAfter              = 200 * time.Millisecond
@@ -28,6 +30,9 @@ const (
 	mostPacketsPercent        = 70
 	pressedFor                = time.Second
 	staleAfter                = 80 * time.Millisecond
+	mostHaste                 = 3
+	// A queue stands if the loop never sleeps, and no turn finds it shorter than standsAt.
+	standsAt = 15 * time.Millisecond
 	// While packets wait holdRequestsAfter, which only those of its older calls outlast, it takes no new handover.
 	holdRequestsAfter = staleAfter * 5 / 4
 	// A full edge's successor would carry its backlog for seconds, and a call between two of its UEs would wait in it twice.
@@ -50,6 +55,36 @@ type pressure struct {
 	signalAt       mono.Time     // when signalling is next due its share
 	pieceTook      time.Duration // its last piece
 	caughtUpAt     mono.Time     // when it last had nothing left
+	queue          queue
+}
+
+// queue is how long the loop's packets have kept waiting.
+type queue struct {
+	since    mono.Time
+	drained  bool // in some turn since then
+	stoodFor int  // how many more times it has stood than not, lately
+}
+
+// note takes a turn, and the longest that a datagram of it had waited.
+func (q *queue) note(now mono.Time, waited time.Duration, slept bool) {
+	q.drained = q.drained || slept || waited < standsAt
+	if now.Sub(q.since) < shareOver {
+		return
+	}
+	if q.drained {
+		q.stoodFor = max(q.stoodFor-1, 0)
+	} else {
+		q.stoodFor = min(q.stoodFor+1, mostHaste+1)
+	}
+	q.since, q.drained = now, false
+}
+
+// haste returns how often the patience is to be halved. One stall makes a queue stand once.
+func (p *pressure) haste(now mono.Time) int {
+	if now < p.catchesUpUntil {
+		return 0
+	}
+	return max(p.queue.stoodFor-1, 0)
 }
 
 // note takes a turn whose packets lasted from began to ended, and reports whether they have taken too much for shareOver.
@@ -88,6 +123,11 @@ func (p *pressure) patience(now mono.Time) time.Duration {
 // owesSignalling reports whether signalling has had less than its share.
 func (p *pressure) owesSignalling(now mono.Time) bool { return now >= p.signalAt }
 
+// signalsOn reports whether a turn that has been signalling since some time has another piece. Its packets leave only after the last.
+func (p *pressure) signalsOn(since, now mono.Time) bool {
+	return p.owesSignalling(now) && now.Sub(since) < signalsFor
+}
+
 // signalled takes a piece of signalling, and how long the oldest that is left has waited. One piece that is far longer than the last was paused.
 func (p *pressure) signalled(began, ended mono.Time, unfinished bool, waited time.Duration) {
 	if !unfinished {
@@ -107,7 +147,7 @@ func (p *pressure) visitFor(now mono.Time, part []udp.Datagram) time.Duration {
 		return packetsFor
 	}
 	switch waited := part[len(part)-1].Waited; {
-	case now < p.catchesUpUntil && waited > catchUpPatience, waited > 2*staleAfter:
+	case now < p.catchesUpUntil && waited > catchUpPatience, waited > 2*staleAfter>>min(p.haste(now), 2):
 		return 6 * packetsFor
 	}
 	return packetsFor

@@ -47,7 +47,8 @@ func share(packetsPercent, piece, waited time.Duration) (signalled, worstBacklog
 	for now := mono.Time(0); now.Sub(0) < 10*time.Second; {
 		began, packets := now, min(backlog, 2*packetsFor)
 		now = now.Add(packets)
-		for more := packets < yieldAfter || p.owesSignalling(now); more; more = packets >= yieldAfter && p.owesSignalling(now) {
+		first := now
+		for more := packets < yieldAfter || p.owesSignalling(now); more; more = packets >= yieldAfter && p.signalsOn(first, now) {
 			p.signalled(now, now.Add(piece), true, waited)
 			now, signalled = now.Add(piece), signalled+piece
 		}
@@ -75,6 +76,23 @@ func TestSignallingsShareGrowsWithItsWait(t *testing.T) {
 				t.Errorf("pieces of %v that have waited %v have %v in 10 s, and not %v", piece, waited, signalled, wanted)
 			}
 		}
+	}
+}
+
+// Bug 3383. A pause is not counted against signalling's share, so one that came after every few pieces left it always owed.
+func TestSignallingEndsItsTurnThoughItKeepsBeingPaused(t *testing.T) {
+	var p pressure
+	first := mono.Time(time.Hour)
+	now := first
+	for piece := 0; piece < 1000 && p.signalsOn(first, now); piece++ {
+		began := now
+		if now = now.Add(time.Millisecond); piece%8 == 7 {
+			now = now.Add(15 * time.Millisecond)
+		}
+		p.signalled(began, now, true, time.Minute)
+	}
+	if lasted := now.Sub(first); lasted > 50*time.Millisecond {
+		t.Errorf("its packets have waited %v to leave", lasted)
 	}
 }
 
@@ -132,5 +150,27 @@ func TestASuccessorIsImpatientOnlyWhileItCatchesUp(t *testing.T) {
 	late := []udp.Datagram{{Waited: staleAfter}}
 	if during, after := p.visitFor(1, late), p.visitFor(mono.Time(catchUpFor), late); during <= after {
 		t.Errorf("it stays at a socket for %v, and then %v", during, after)
+	}
+}
+
+// Bug 3380. The loop has packets for load per cent of its time, and drops for nothing those that have waited twice its patience.
+func TestAQueueThatStandsIsCutShortAndOneStallLosesNothing(t *testing.T) {
+	const ms, turn = time.Millisecond, 4 * time.Millisecond
+	play := func(load, stall time.Duration) (queue, lost time.Duration) {
+		now := mono.Time(time.Hour)
+		var p pressure
+		p.queue.since = now
+		for queue = stall; now < mono.Time(time.Hour+2*time.Second); now = now.Add(turn) {
+			kept := min(queue, 2*staleAfter>>p.haste(now))
+			p.queue.note(now, queue, false)
+			queue, lost = max(kept+turn-turn*100/load, 0), lost+queue-kept
+		}
+		return queue, lost
+	}
+	if queue, _ := play(150, 0); queue > 25*ms {
+		t.Errorf("an overloaded loop's packets wait %v", queue)
+	}
+	if _, lost := play(65, 100*ms); lost > 0 {
+		t.Errorf("a stall of 100 ms has cost %v of packets", lost)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// Checkpoints that have waited are sent owedPerFlush at a time, and into half the queue, so that they keep neither voice nor moves waiting.
 	owedPerFlush = 32
 	owedEvery    = 2 * time.Millisecond
+	// An edge that is behind says so only once in each of its long turns.
+	busyLingers = 200 * time.Millisecond
 )
 
 // neighbour is another edge, and what is held back for it.
@@ -36,6 +38,10 @@ func (p *Proxy) neighbour(edge session.NodeID) *neighbour {
 	return p.neighbours[i]
 }
 
+func (n *neighbour) wasBusy(now mono.Time) bool {
+	return n.busyUntil != 0 && now.Sub(n.busyUntil) < busyLingers
+}
+
 // Congested reports whether a move to an edge would have to wait: for the link, for that edge, or for this one to read the answer.
 // It also waits for checkpoints, since a UE that is left behind keeps its session only by its latest.
 func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
@@ -49,12 +55,26 @@ func (p *Proxy) Pressed(now mono.Time) { p.beam.Pressed(now) }
 // LeftSteadily is a Beam's.
 func (p *Proxy) LeftSteadily(since, until mono.Time) { p.beam.LeftSteadily(since, until) }
 
-// RefuseVoice has the gateway for an address hold back its voice to a UE for about 2 s.
-func (p *Proxy) RefuseVoice(now mono.Time, id UE, far session.Address) {
-	if u := p.at(now, id); u != nil && u.phase == resident && !u.frozen {
-		p.beam.RefuseVoice(now, id.index(), far)
+// RefuseVoice has the gateway for an address hold back its voice to a UE for about 2 s. It reports false if that cannot be told now.
+func (p *Proxy) RefuseVoice(now mono.Time, id UE, far session.Address) bool {
+	u := p.at(now, id)
+	return u != nil && u.phase == resident && !u.frozen && p.beam.RefuseVoice(now, id.index(), far)
+}
+
+// MoveWithoutCall says, at either edge, that the target of a UE's handover has no place for its call. The handover then has none of
+// a call's haste and none of its voice, which would be most of its cost there.
+func (p *Proxy) MoveWithoutCall(id UE) {
+	switch u := p.find(id); {
+	case u == nil:
+	case u.phase == incoming:
+		u.arrival.inCall, u.arrival.refused = false, true
+	default:
+		u.callRefused = true
 	}
 }
+
+// SetHaste halves the other edges' messages that a turn acts on, so many times.
+func (p *Proxy) SetHaste(haste int) { p.inbox.haste = haste }
 
 // ReceiveStale is Receive for a datagram whose packets are to be dropped unread, unless their UE's Slot is spared. It returns how many those were.
 func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram, spared func(slot int) bool) uint64 {

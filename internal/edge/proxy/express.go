@@ -32,7 +32,7 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 func (p *Proxy) sendLastState(u *ue) {
 	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true), u.stayed}
 	p.send(u.target, m)
-	if !u.inCall && !p.beam.InCall(p.now, u.id.index()) {
+	if u.callRefused || !u.inCall && !p.beam.InCall(p.now, u.id.index()) {
 		return
 	}
 	u.again = repeat{message: m, at: p.wake(u, repeatAfter), left: repeats}
@@ -60,7 +60,9 @@ func (p *Proxy) repeatLastState(u *ue) {
 		*r = repeat{}
 	case p.now >= r.at:
 		r.at, r.left = p.wake(u, repeatEvery), r.left-1
-		p.express(u.target, r.message)
+		if !p.neighbour(u.target).wasBusy(p.now) { // or the frames wait in its socket, and more would add to that
+			p.express(u.target, r.message)
+		}
 	}
 }
 
@@ -82,6 +84,9 @@ func (p *Proxy) forwardDownlink(u *ue, body []byte) {
 	var packet frame.Packet
 	m := &downlink{move: u.move, Body: body}
 	voice := packet.Parse(origin.Parse(body)) && !packet.Note() && packet.Class == frame.Voice
+	if voice && u.callRefused {
+		return
+	}
 	if voice && p.express(u.target, m) {
 		p.figures[packetsForwarded]++
 		return

@@ -36,6 +36,7 @@ type inbox struct {
 	allowance int       // how many more may be acted on in this turn
 	turnedAt  mono.Time // when that was renewed
 	yields    bool      // see Yield
+	haste     int       // see SetHaste
 }
 
 type letter struct {
@@ -79,7 +80,7 @@ func (p *Proxy) Yields() bool { return p.inbox.yields }
 // turnInbox renews the allowance, but not twice in one turn.
 func (p *Proxy) turnInbox() {
 	if in := &p.inbox; in.turnedAt != p.now && !in.yields {
-		in.turnedAt, in.allowance = p.now, messagesPerTurn
+		in.turnedAt, in.allowance = p.now, messagesPerTurn>>in.haste
 		p.readInbox()
 		if len(in.letters) == 0 {
 			p.answerRequests()

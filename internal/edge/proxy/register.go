@@ -91,7 +91,7 @@ func (p *Proxy) authenticated(m *peer.Authenticated) {
 
 // served follows a core's first answer, to a registration, a commit or a search.
 func (p *Proxy) served(u *ue) {
-	if a := u.arrival; a != nil && a.inCall {
+	if a := u.arrival; a != nil && (a.inCall || a.refused) {
 		p.sendOnce(a.source, &inService{a.move})
 	}
 	if u.phase == registering {

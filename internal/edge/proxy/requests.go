@@ -95,7 +95,7 @@ func (p *Proxy) requestsWaited(now mono.Time) time.Duration {
 
 // answerRequests acts on the oldest, if their time has come.
 func (p *Proxy) answerRequests() {
-	for q, left := &p.requests, messagesPerTurn*refusalsPerAnswer; left > 0; {
+	for q, left := &p.requests, messagesPerTurn>>p.inbox.haste*refusalsPerAnswer; left > 0; {
 		waited, isFull := p.requestsWaited(p.now), len(q.queue) > maxRequests
 		if len(q.queue) == 0 || q.held && waited < heldAtMost && !isFull {
 			return

@@ -34,6 +34,7 @@ type departure struct {
 	outrun            bool      // the phone has sought or taken another epoch since its snapshot
 	targetsCoreSilent bool      // see silence.go
 	inCall            bool      // by some state that the target has been sent, so that it waits only briefly for the last
+	callRefused       bool      // see MoveWithoutCall
 	askedAt           mono.Time
 	preparedAt        mono.Time     // zero in a successor
 	stayed            time.Duration // from then until its gNB said that it had left, or zero
@@ -100,7 +101,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	u.askedAt, u.stayed, u.outrun, u.trailed, u.targetsCoreSilent = now, 0, false, false, false
-	u.inCall = p.beam.HearsVoice(now, id.index())
+	u.inCall, u.callRefused = p.beam.HearsVoice(now, id.index()), false
 	p.keepOwn(u)
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})

@@ -19,6 +19,7 @@ type arrival struct {
 	source   session.NodeID
 	move     move
 	inCall   bool // by the source's latest state
+	refused  bool // that call is: see MoveWithoutCall
 	offered  bool // the core holds a grant
 	accepted bool // the edge has answered, with data
 	data     []byte
@@ -158,7 +159,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		}
 	case *refresh:
 		if a.last == nil && (u.phase == incoming || u.phase == committing) && p.beam.Refresh(p.now, i, m.State) {
-			a.inCall = p.beam.HearsVoice(p.now, i)
+			a.inCall = p.beam.HearsVoice(p.now, i) && !a.refused
 			p.keepState(u, m.State)
 			p.keepOwn(u)
 			p.send(a.source, &m.refreshed)

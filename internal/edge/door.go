@@ -1,0 +1,99 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
+	"baton/internal/base/udp"
+	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+)
+
+// To look at a packet's UE costs a third as much as to carry it. So a lane notes at its door which of a call's next packets it
+// would drop, in tables that fit a processor's cache. The front drops those between steps, and copies nothing of them.
+// A note only repeats what shedding.go or budget.go would decide, so any may be forgotten.
+const (
+	// A UE cannot be told that its call has no place, and goes on sending. One frame in refusedOpensEvery goes in, and renews the refusal.
+	refusedOpensEvery = 500 * time.Millisecond
+	forgetDoorEvery   = 4 * time.Second
+)
+
+type door struct {
+	tunnels   table.Table[n2.TEID, doorNote]
+	sessions  table.Table[session.ID, doorNote]
+	shutUntil mono.Time // the latest of all
+	forgetAt  mono.Time
+}
+
+type doorNote struct {
+	until mono.Time
+	far   session.Address // of the uplink's voice
+	rank  rank
+}
+
+func (d *door) shut(now, until mono.Time) {
+	if now >= d.forgetAt {
+		*d = door{forgetAt: now.Add(forgetDoorEvery)}
+	}
+	d.shutUntil = max(d.shutUntil, until)
+}
+
+func (e *Edge) shutUplink(teid n2.TEID, note doorNote) {
+	e.door.shut(e.now, note.until)
+	e.door.tunnels.Put(teid, note)
+}
+
+func (e *Edge) shutDownlink(u *ue, note doorNote) {
+	if u.sessionID != 0 {
+		e.door.shut(e.now, note.until)
+		e.door.sessions.Put(u.sessionID, note)
+	}
+}
+
+// setPeer follows each voice packet of a UE. A new call may be an emergency, whose downlink is never dropped.
+func (e *Edge) setPeer(u *ue, far session.Address) {
+	if u.voice.peer != far {
+		u.voice.peer = far
+		e.door.sessions.Delete(u.sessionID)
+	}
+}
+
+// stopsUplink reports whether a datagram for a tunnel has been dropped at the door.
+func (l *lane) stopsUplink(now mono.Time, d *udp.Datagram, patience time.Duration) bool {
+	if now >= l.door.shutUntil {
+		return false
+	}
+	note := l.door.tunnels.Get(n2.TEID(gtpu.TEIDOf(d.Data)))
+	if now >= note.until || note.rank != refused && l.outlasts(note.rank, d.Waited, patience) {
+		return false
+	}
+	m, _ := gtpu.Parse(d.Data)
+	if m.Type != gtpu.GPDU || !isVoice(m.Payload) || session.Packet(m.Payload).Destination() != note.far {
+		return false
+	}
+	l.budget.current.uplink++
+	l.countStopped(note.rank)
+	return true
+}
+
+// stopsDownlink does so for a packet's record. That is sealed and may be data, so a refused call's are dropped only if they are stale.
+func (l *lane) stopsDownlink(now mono.Time, id session.ID, waited, patience time.Duration) bool {
+	if now >= l.door.shutUntil || !l.isLate(waited, patience) {
+		return false
+	}
+	note := l.door.sessions.Get(id)
+	if now >= note.until || l.outlasts(note.rank, waited, patience) {
+		return false
+	}
+	l.countStopped(note.rank)
+	return true
+}
+
+func (l *lane) countStopped(r rank) {
+	if r != refused { // or it would have been dropped in any case
+		l.shed++
+		l.budget.current.shed++
+	}
+}
