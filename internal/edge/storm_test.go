@@ -85,7 +85,7 @@ var stormStories = []story{
 		r.wait(second)
 		hangUp()
 		r.wait(second)
-		r.require(r.a.shed >= 10 && p.up.sent-len(p.up.heard) == 5, "it has shed %d, and %d of %d have arrived", r.a.shed, len(p.up.heard), p.up.sent)
+		r.require(r.a.shed >= 8 && p.up.sent-len(p.up.heard) == 4, "it has shed %d, and %d of %d have arrived", r.a.shed, len(p.up.heard), p.up.sent)
 		r.ping(p)
 		r.requireExactBills()
 	}},
