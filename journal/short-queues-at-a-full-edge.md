@@ -56,3 +56,8 @@ Then both builds ran in turn on 32 processors of an EPYC, whose host withheld 12
 Those edges needed half as much processor time again as the Xeon's, and could not move their UEs within the window. **At that load the storm still collapses.**
 
 **Cost.** Under a queue that stands, an old call loses frames that it would have had late. Settled calls of the starved edge are kept, but none is clear. A UE that is in no call gets only a packet in 100 ms each way.
+
+## An emergency call's first frame (3384)
+
+The emergency calls that were not clear lost no frame. In the one that was read, the first uplink came after 305 ms. It had waited in N3's queue, and then for the name of its gateway, whose answer waited in the core's.
+At a full shard the question waits too. Both now take the priority queue. That is one datagram each way for a call, so a disaster does not put its voice ahead of votes. 0.7.0 ignores the bit.

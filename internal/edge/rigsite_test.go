@@ -47,8 +47,9 @@ type site struct {
 	unread []func()
 	// afterTurn, if it is set, is called after each turn.
 	afterTurn func()
-	pair      *paired // nil unless it has two members
-	lossy     bool    // what it sends on the radio and the mesh is lost
+	pair      *paired                   // nil unless it has two members
+	hurried   struct{ sent, taken int } // the radio's datagrams that have priority
+	lossy     bool                      // what it sends on the radio and the mesh is lost
 }
 
 type queued struct {
@@ -178,6 +179,7 @@ type sender struct {
 }
 
 func (s sender) Send(to netip.AddrPort, data []byte) {
+	s.site.hurried.sent += countHurried(data)
 	if !s.site.lossy {
 		s.Socket.Send(to, data)
 	}
@@ -196,6 +198,7 @@ type seal struct {
 }
 
 func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
+	s.hurried.taken += countHurried(d.Data)
 	d.Waited += s.behindBy
 	if s.stale {
 		d.Waited = 2 * patience

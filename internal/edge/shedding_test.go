@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/radio"
 	"baton/internal/verify/nr"
 )
 
@@ -163,4 +165,30 @@ func TestAUEWhoseCallIsDroppedAtTheDoorCanSendDataAndCallForHelp(t *testing.T) {
 	r.Await(200*ms, "the emergency's frame arrives", func() bool { return len(p[0].up.heard) > heard })
 	hangUp()
 	hangUpRefused()
+}
+
+func countHurried(datagram []byte) int {
+	if udp.HasPriority(datagram) && datagram[0]&udp.ProtocolMask == udp.ProtocolRadio && new(radio.Reader).Reset(datagram) {
+		return 1
+	}
+	return 0
+}
+
+// Bug 3384.
+func TestAnEmergencyCallAsksForItsGatewayAheadOfEveryQueue(t *testing.T) {
+	centre := netip.MustParseAddr("203.0.113.9")
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core(), netip.PrefixFrom(centre, 32))
+	for i := range file.Cores {
+		if c := &file.Cores[i]; len(c.Routes) > 0 { // with no main route, a phone asks for no gateway as it attaches
+			c.Routes = []netip.Prefix{netip.PrefixFrom(farEnd, 32), netip.PrefixFrom(centre, 32)}
+		}
+	}
+	r := newRigOf(t, file, nil)
+	p := r.served(r.a1)
+	r.ping(p)
+	r.require(r.a.hurried.sent+r.a.hurried.taken == 0, "an ordinary packet has had priority: %+v", r.a.hurried)
+	p = r.served(r.a1)
+	p.Send(r.packet(p, p.Address, centre, 0, true))
+	r.Await(second, "the frame arrives", func() bool { return len(p.up.heard) == 1 })
+	r.require(r.a.hurried.sent > 0 && r.a.hurried.taken > 0, "the question and its answer have had priority so often: %+v", r.a.hurried)
 }

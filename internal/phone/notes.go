@@ -86,7 +86,9 @@ func (p *phone) flowTo(ip session.Packet) *flow.Flow {
 		p.sayEmergency()
 	}
 	if to == nil && out.Hold(p.now, peer, ip) && p.state == served {
+		p.writer.Prioritise(emergency) // or its first frames would wait in a full core's queue twice
 		p.sendNote(far, 0, true, &frame.Ask{})
+		p.writer.Prioritise(false)
 		p.expect(dataPatience)
 	}
 	return to

@@ -78,5 +78,7 @@ func (p *Path) noteDown(b *bearer, origin *frame.Origin, note *frame.Packet) {
 }
 
 func (p *Path) sendNote(b *bearer, origin *frame.Origin, note *frame.Packet) {
+	p.writer.Prioritise(p.inEmergency(b) && note.Use() != nil) // the call's first frames wait for it
 	p.seal(b, &frame.Frame{Origin: *origin, Packet: *note})
+	p.writer.Prioritise(false)
 }

@@ -198,11 +198,9 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged != allLogged {
 		status.Want = radio.WantActivate
 	}
-	send := p.writer.Signal
-	if ok && b.Profile.Barred && !p.InEmergency(b.ID) { // the packets that it overtakes are dropped
-		send = p.writer.PrioritySignal
-	}
 	if h := (radio.Header{Kind: radio.KindSignal}); p.number(b, &h) {
-		send(p.wayTo(to), radio.Cipher{Key: b.Key}, h, m)
+		p.writer.Prioritise(ok && b.Profile.Barred && !p.InEmergency(b.ID)) // the packets that it overtakes are dropped
+		p.writer.Signal(p.wayTo(to), radio.Cipher{Key: b.Key}, h, m)
+		p.writer.Prioritise(false)
 	}
 }

@@ -59,11 +59,11 @@ func (w *Writer) Signal(p Path, c Cipher, h Header, m wire.Coder) {
 	w.seal(p, c.aead(KindSignal, &w.scratch), byte(KindSignal), &h, w.message)
 }
 
-// PrioritySignal is Signal for one that an edge is to read ahead of its calls' packets. Records still leave in the order that they were queued.
-func (w *Writer) PrioritySignal(p Path, c Cipher, h Header, m wire.Coder) {
-	w.class = udp.Priority
-	w.Signal(p, c, h, m)
-	w.class = byte(udp.MarkNone)
+// Prioritise says whether the records that follow are to be read ahead of calls' packets, by a node or an edge. Records still leave in the order that they were queued.
+func (w *Writer) Prioritise(on bool) {
+	if w.class = byte(udp.MarkNone); on {
+		w.class = udp.Priority
+	}
 }
 
 // Packet queues a sealed packet. h.Kind is KindPacket or KindRepeat. origin is nil in the uplink.
