@@ -45,6 +45,9 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | 6158a1fb: `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` sends a last drain | **Stands,** though it needed a commit of its own. A core is removed only after that drain, and the test then demands what it did. |
 | deb41868: the test of 3020 | **Stands.** Its bound is the same, and it now checks the bill. It has lost its case of a live target, which other tests of cancels have. |
 | 0cde1c0c: `TestCountersTakeATenthOfTheirSize…` went | **Stands as a trade.** It tested a coding that is gone. Its successor allows the mirror's link half of a record's size, not a tenth, and compares every record where that compared one. |
+| 8b07b501: the test of 3100 has another story, and lets a bill be one packet short | **Its reason holds,** since that packet's round ends in the cut. But the old story, whose bill is exact, went with it. That is back, as `TestAGNBThatStallsThroughATakeoverProvesEveryPacket`. |
+| 10727745: rule 4's transcript ends its first move sooner | **Stands.** It expects the same lines, and one thing more. |
+| 186dc749: a pressed edge loses four stale frames of five | **Stands.** It follows the new rule, and is as exact. |
 
 ## The other changes
 
@@ -59,3 +62,6 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | 8d008594, 3907fab5: shared buffers, and copies kept only as records | **Stand.** Each state is copied before the next is taken, a staged phone keeps no pointer into the scratch one, and a sealed copy's nonce is still drawn. |
 | 6e047421: a checkpoint waits for a copy that is due | **Stands.** One of a new epoch, and a successor's first, go at once. |
 | 22fc4f36, 4f5c566a, d0b6ee9e, ac779d2b: answers, verdicts and forwarded packets | **Stand.** Each can only take bytes off a bill, or wait longer for a gNB's own answer. |
+| 5b53dc01: a full target refuses a call in its preparation | **Stands.** In the rig, 128 handovers had exact bills and no doubled packet, and each call came back once there was room. They varied the refusal, forwarding, prepaid credit, a UE that stays up to 3 s, a cancel, and either edge's takeover. In a conditional handover the call stops at its command, and so seconds before it need. |
+| b0349aff: an emergency's question has priority | **Needs no gate.** A node of 0.7.0 ignores that byte of a radio datagram, and authenticates it as it comes. |
+| 1ba92a8c, f73c75e9: a mirror's note of a late turn, and lanes that are opened side by side | **Stand.** The note is committed and deleted with its list, and no memory changes until all have been read. |

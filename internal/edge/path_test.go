@@ -346,6 +346,22 @@ func TestASuccessorTakesNoAnswerToItsPredecessorForItsOwn(t *testing.T) {
 	r.require(billed <= p.down.bytes && billed+88 >= p.down.bytes, "%d bytes are billed, for %d", billed, p.down.bytes) // the first round has the one that was inherited
 }
 
+// The gNB wakes, and answers both processes. Nothing has been lost.
+func TestAGNBThatStallsThroughATakeoverProvesEveryPacket(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.ping(p)
+	r.a.takeOver(ms)
+	r.trickle(p, 100*ms)
+	r.a1.wakesAt = r.Now().Add(1500 * ms)
+	r.trickle(p, 100*ms)
+	r.a.takeOver(ms)
+	r.trickle(p, 2*second)
+	r.wait(5 * second)
+	r.require(r.a.count(edge.PathsLost) == 1, "the path has not been down")
+	r.requireExactBills()
+}
+
 // Bug 3101.
 func TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft(t *testing.T) {
 	for name, c := range map[string]struct {
