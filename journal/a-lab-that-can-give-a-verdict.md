@@ -95,6 +95,15 @@ This was written before pilot 4. One machine now shows [nobody busy, and no tail
 | Nodes on 2 processors, and 38 spare pods | With the network's tunnel a node keeps 1.4 busy. And spares help only if the trial foretells theft, which it did not. |
 | A trial that sleeps and wakes as a run does | Perhaps a processor that never halts is seldom robbed, which would explain that. It is not tested. The rule for a void run uses the trial's figures, so the trial stays. |
 
+### After work began to leave slow machines
+
+This was written before pilot 5. Leadership and calls now leave a node whose time is stolen (3003, 3004), idle moves have a window, and their secrets go in batches. One machine can show each of those with a thief of its own. It cannot show whether a node sees its real theft, nor what happens when a third of the machines are robbed at once.
+
+| run | question |
+|---|---|
+| `standard-pilot` | Does it still drop no call, and do its idle moves now end within the window? |
+| `standard-peak`, once, in the layout of peak 4 | Does every promise hold at the peak? No run has judged that since the edges' fixes. Is the idle moves' tail of 97 s gone, and do pods that keep their own time now keep their calls? |
+
 ## The runs
 
 | run | commit | seed | verdict | calls dropped | gap p50; p99.9, ms | what happened |
