@@ -76,7 +76,7 @@ An outside check found a drop that was called a pause (2461), and one that was i
 | 4 false | A source that was cut off just after a UE had left listed its drop. A target with no last state dated a silence from the snapshot. | A reader leaves out the first if the home has the move. The target dates nothing before its commit. |
 | 1 `access` | The test's own: its UE sent nothing to a far end with no address. | |
 
-Not chosen: a stalled edge could skip a number, so that receivers see a gap. That would change what a gateway counts as lost, for a diagnostic's sake.
+Not chosen: a stalled edge could skip a number, so that receivers see a gap. That would change what a gateway counts as lost, for a diagnostic's sake. [It was the right design after all](what-a-witness-of-a-drop-knows.md).
 
 A target that loses its records just after Handover Notify took a call's only witness with it (2506). First the source reported any UE that its target had not claimed within a second. That missed those, since the target had, and listed 36 false drops in 240 runs, where a cut-off target had served on. Now the target says when its core has answered. A source that lacks that word reports the call, and a reader believes it only if the session was then given up with no other core having served it.
 

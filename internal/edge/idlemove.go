@@ -78,7 +78,6 @@ func (e *Edge) arrivedIdle(u *ue) {
 	if !e.commit(u) {
 		return
 	}
-	e.proxy.ArrivedIdle(e.now, u.phone)
 	e.counters[IdleMovesIn]++
 	e.plan.cameAt[u.cameFrom] = e.now
 	e.finish(u)

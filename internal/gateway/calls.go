@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -16,8 +17,6 @@ const (
 	dropAfter = session.DropsAfter
 	overAfter = time.Minute
 	lostAfter = session.LostAfter
-	// mostSkipped is the frames of overAfter at 100 a second. A longer leap is a new numbering.
-	mostSkipped = 6000
 	// A report covers this many seconds of frames, and of drops.
 	frameSeconds = 10
 	dropSeconds  = 60
@@ -56,8 +55,9 @@ func (c *call) invited(now mono.Time) {
 // the last receiver, so this includes every loss on the way, and none that a second leg made good.
 //
 // A phone may simply stop talking. So a silence is a drop only if the phone's numbers show
-// frames missing, or the far end talked throughout.
+// one, by flow/silence.go, or the far end talked throughout.
 type calls struct {
+	stop            lastStop
 	total           peer.Voice
 	past            [dropSeconds]peer.Voice // total, at the end of each of the last seconds
 	drops           []drop                  // of this second
@@ -73,13 +73,20 @@ type calls struct {
 func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 	silence := now.Sub(c.heardAt)
 	resumes := c.dropped && c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter+tellEvery
-	if c.heardAt == 0 || silence > overAfter && !resumes || max(n, c.high)-min(n, c.high) > mostSkipped {
+	if c.heardAt == 0 || silence > overAfter && !resumes {
 		c.high, silence = n-1, 0
 	}
+	if flow.Leaps(c.high, n) {
+		c.high = n - 1
+	}
 	switch {
-	case silence <= dropAfter || c.dropped:
-	case n > c.high+1:
-		cs.dropped(drop{session: c.session, from: c.heardAt, length: silence, symptom: session.SymptomUplinkLost})
+	case cs.stop.ranSince(c.heardAt, now) <= dropAfter || silence == 0 || c.dropped:
+	case flow.LostInSilence(c.high, n, c.awaited(now)):
+		from := c.heardAt
+		if c.farFrom > from && now.Sub(c.farFrom) > dropAfter { // the frames may be those of a call that began then
+			from = c.farFrom
+		}
+		cs.dropped(drop{session: c.session, from: from, length: now.Sub(from), symptom: session.SymptomUplinkLost})
 	case c.awaited(now):
 		cs.dropped(drop{session: c.session, from: c.heardAt, length: silence, symptom: session.SymptomUnheard})
 	case !c.elsewhere:
@@ -100,7 +107,7 @@ func (cs *calls) interrupted(now mono.Time, id session.ID, m *frame.Interrupted)
 		silence := min(m.Silence, overAfter)
 		cs.dropped(drop{session: id, from: now.Add(-silence), length: silence, symptom: session.SymptomGatewayLost})
 	}
-	cs.total.Sent += uint64(min(m.Lost, mostSkipped))
+	cs.total.Sent += uint64(min(m.Lost, uint32(flow.MostVoiceLost)))
 }
 
 // sent notes a voice frame from the far end.

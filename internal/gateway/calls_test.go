@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -65,6 +66,38 @@ func TestAGatewayTellsADropFromAPause(t *testing.T) {
 		got := play(append(append([]stretch{talk}, c.middle...), talk)...)
 		if got.Talking != 1 || got.Lately.Sent-got.Lately.Heard != c.lost || got.Lately.Drops != c.drops || got.Lately != got.Total {
 			t.Errorf("%s: got %+v, want %d lost and %d drops", name, got, c.lost, c.drops)
+		}
+	}
+}
+
+// Bugs 3061 and 3181.
+func TestAGatewayListsNoDropThatItHasNotWitnessed(t *testing.T) {
+	const began = mono.Time(time.Hour)
+	after := began.Add(2 * time.Second)
+	for name, c := range map[string]struct {
+		missing        frame.Number
+		stopped, talks bool
+		drops          uint64
+	}{
+		"a loss":                                   {missing: 99, drops: 1},
+		"a successor's leap between two calls":     {missing: flow.VoiceLeap - 100},
+		"that leap while the far end talks":        {missing: flow.VoiceLeap - 100, talks: true, drops: 1},
+		"a few frames at the beginning of a call":  {missing: 5},
+		"what went elsewhere while it was stopped": {missing: 99, stopped: true},
+	} {
+		var cs calls
+		var call call
+		cs.sent(began, &call, nil)
+		cs.heard(began, &call, 1)
+		for now := began; c.talks && now <= after; now = now.Add(20 * time.Millisecond) {
+			cs.sent(now, &call, func() bool { return false })
+		}
+		if c.stopped {
+			cs.stop.runs(began)
+			cs.stop.runs(after)
+		}
+		if cs.heard(after, &call, 2+c.missing); cs.total.Drops != c.drops {
+			t.Errorf("%s: it has %+v", name, cs.drops)
 		}
 	}
 }

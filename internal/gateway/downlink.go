@@ -53,7 +53,11 @@ func (g *Gateway) sendDown(now mono.Time, ip session.Packet) {
 	}
 	var f frame.Frame
 	f.Kind, f.Origin.ID, f.Packet.Bytes = frame.Inbound, p.origin, g.packed[:]
-	to.Stamp(now, &f.Packet, p.classifier.Class(now, ip), ip)
+	class := p.classifier.Class(now, ip)
+	if g.calls.stop.runs(now); class == frame.Voice && g.calls.stop.heldUp(p.call.farUntil, now) {
+		to.OmitVoice()
+	}
+	to.Stamp(now, &f.Packet, class, ip)
 	if g.links.Topology.IsSignalling(ip.Tagged(), ip.Voice(), ip.Source()) {
 		exemption = session.Signalling
 	}

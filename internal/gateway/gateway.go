@@ -178,6 +178,7 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 		g.resumedAt = now
 	}
 	g.links.Now, g.waited = now, d.Waited
+	g.calls.stop.runs(now)
 	g.mesh.Receive(now, d)
 	g.noteSibling(now)
 	g.takeArrivals(now)
@@ -207,11 +208,14 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
+	g.calls.stop.runs(now)
 	g.drops.Sample(g.recorder, now, g.Counters)
 	g.noteAbsence(now)
 	g.tellReady()
 	g.noteOutages(now)
 	g.resendVoice(now)
 	siblings := min(g.watchSiblings(now), g.flushMirror(now))
-	return min(siblings, g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))
+	next = min(siblings, g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))
+	g.calls.stop.dueAt = max(next, now)
+	return next
 }

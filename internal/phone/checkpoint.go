@@ -40,9 +40,12 @@ func (p *phone) outdate() {
 // Outdate asks for the first checkpoint of a phone that has been adopted or restored.
 func (b *Beam) Outdate(i Index) { b.phone(i).outdate() }
 
+// packetsPerCheckpoint is at most half of skippedPackets. A call's checkpoints are more frequent than its numbers ask for.
+var packetsPerCheckpoint = [frame.Classes]frame.Number{frame.Voice: 1 << 7, frame.Data: skippedPackets[frame.Data] / 2}
+
 // framesUntilCheckpoint returns how much voice can be sent with none becoming due.
 func (p *phone) framesUntilCheckpoint() uint8 {
-	return uint8(skippedPackets[frame.Voice]/2 - 1 - p.relayed.sent[frame.Voice])
+	return uint8(packetsPerCheckpoint[frame.Voice] - 1 - p.relayed.sent[frame.Voice])
 }
 
 // noteSent follows the numbering of packets.
@@ -52,7 +55,7 @@ func (p *phone) noteSent(class frame.Class, packets int) {
 	}
 	p.relayed.sent[class] += frame.Number(packets)
 	p.relayed.lead.numbers[class] += frame.Number(packets)
-	if p.relayed.sent[class] >= skippedPackets[class]/2 {
+	if p.relayed.sent[class] >= packetsPerCheckpoint[class] {
 		p.outdate()
 	}
 }

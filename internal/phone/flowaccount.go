@@ -89,6 +89,16 @@ func (w *wallet) findFlowAccount(far session.Address, to frame.Incarnation, cred
 	return nil
 }
 
+// awaitsPhone reports whether some of what was sent to another phone is open, and whether that phone seems to have gone with it.
+func (w *wallet) awaitsPhone(far session.Address) (open, gone bool) {
+	for i := range w.flowAccounts {
+		if o := &w.flowAccounts[i]; o.flow.To.Phone() && o.flow.Far == far && o.open() > 0 && !w.superseded(o) {
+			open, gone = true, o.unanswered >= stalledAfter || o.goneAt != 0 // the latest account counts
+		}
+	}
+	return open, gone
+}
+
 // flowAccountOf returns the books of a flow under the present rating version.
 func (w *wallet) flowAccountOf(host walletHost, f *flow.Flow) *flowAccount {
 	o := w.findFlowAccount(f.Far, f.To, w.profile.Rating())

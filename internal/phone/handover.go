@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -33,8 +34,8 @@ const (
 	skippedReports  = 1 << 12 // they are the nonces of late reports
 )
 
-// skippedPackets is left to a source whose last state did not come. A gateway shows skipped voice as lost, so that is few. If it is too few, frames are dropped as copies.
-var skippedPackets = [frame.Classes]frame.Number{frame.Voice: 1 << 8, frame.Data: 1 << 20}
+// skippedPackets is left to a source whose last state did not come. If it is too few, frames are dropped as copies.
+var skippedPackets = [frame.Classes]frame.Number{frame.Voice: flow.VoiceLeap, frame.Data: 1 << 20}
 
 // skippedVoiceLasts is less than a call takes to use those numbers, and more than lies between two of its checkpoints.
 const skippedVoiceLasts = 4 * time.Second

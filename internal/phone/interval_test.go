@@ -59,6 +59,8 @@ func (c *caller) Packet(_ mono.Time, _ Index, _ Stamp, _ session.Epoch, ip []byt
 
 func (*caller) Event(mono.Time, Index, Event) {}
 
+func (*caller) LastStop() (from, until mono.Time) { return 0, 0 }
+
 func (c *caller) Outdated(i Index) { c.state = c.beam.Checkpoint(nil, i) }
 
 func (c *caller) Tallied(_ Index, s Step) { c.steps, c.tallied = append(c.steps, s), c.tallied+1 }

@@ -90,7 +90,7 @@ func (p *phone) send(ip session.Packet) {
 	}
 	if p.inInterval && p.tallyUplink(ip) {
 		iv := &p.flows.interval
-		p.offeredVoice()
+		p.offeredVoice(ip)
 		s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, true)
 		p.listen()
 		p.transmit(radio.KindPacket, s)
@@ -103,7 +103,7 @@ func (p *phone) send(ip session.Packet) {
 		p.tendLegs()
 	}
 	if ip.Voice() {
-		p.offeredVoice()
+		p.offeredVoice(ip)
 	}
 	s := p.stamp(ip)
 	if s != nil && s.packet.Class == frame.Voice && !p.flows.standing.Redials(p.now) { // beacons cost a full core about as much as the call would
@@ -174,6 +174,11 @@ func (p *phone) stamp(ip session.Packet) *sent {
 	class = f.classifier.Class(p.now, ip)
 	if class == frame.Voice && p.wallet.profile.Service.NarrowsVoice() && exemption == session.Charged && !p.planTakesForVoice(ip) {
 		class = frame.Data
+	}
+	if class == frame.Voice && f.talk.omits {
+		f.talk.omits = false
+		to.OmitVoice()
+		p.noteSent(class, int(flow.FramesInADrop))
 	}
 	if p.leadsTooFar(class) {
 		return nil

@@ -32,6 +32,8 @@ type Relay interface {
 	Outdated(p Index)
 	// Tallied is given each step of a phone's interval, which a successor needs with the books before it.
 	Tallied(p Index, s Step)
+	// LastStop returns when the edge last stopped for long enough to drop a call, and when it ran again.
+	LastStop() (from, until mono.Time)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -12,9 +13,9 @@ import (
 )
 
 // A core that is dead or unheard cannot say what became of its calls, and one that refuses a SUCI does not know whose it is.
-// So the phone notes its silences and refusals, and tells whichever core serves it next. This changes nothing that the phone does.
+// So the phone notes its silences and refusals, and tells whichever core serves it next.
 //
-// A far end may simply stop talking. So a silence counts only if frames turn out to be missing, or the phone has seen a cause for it.
+// A far end may simply stop talking. So a silence counts only if the numbers show a drop, by flow/silence.go, or the phone has seen a cause for it.
 // A gateway is the witness of a phone that is lost for good. In turn a phone is that of its gateway, and of another phone.
 
 const (
@@ -28,15 +29,9 @@ const (
 	callOverAfter = time.Minute
 	// sameRefusalFor is how long a refusal stands for its repeats.
 	sameRefusalFor = 30 * time.Second
-	// A phone that stops sending whenever its user listens reports one such pause in mutedEvery.
-	mutedEvery = 20 * time.Second
-
-	// A call that resumes within redialTakes was not hung up and dialled again.
-	redialTakes = 3 * time.Second
-
-	maxTroubles  = 8
-	troubleRetry = time.Second
-	troubleTries = 8
+	maxTroubles    = 8
+	troubleRetry   = time.Second
+	troubleTries   = 8
 )
 
 // talk is what each voice frame notes, so that a later silence can be explained.
@@ -45,16 +40,22 @@ type talk struct {
 	takenFrom mono.Time      // since when the far end has been heard without a pause
 	takenAt   session.CoreID // where it last was
 
-	offeredFrom mono.Time // since when its user has given it voice without a pause
-	lost        bool      // it has reported the present silence as the loss of its receiver
-	unanswered  bool      // the receiver has answered nothing for a part of it, so that is no mere pause
-	frozenAt    mono.Time // when it was frozen in its call, until its user is heard again
-	missed      bool      // it has reported that the call has not arrived
+	offeredFrom mono.Time       // since when its user has given it voice without a pause. A relayed phone clears it in one.
+	pausedAt    mono.Time       // and when it had last done so before that
+	lost        bool            // it has reported the present silence as the loss of its receiver
+	unanswered  bool            // the receiver has answered nothing for a part of it, so that is no mere pause
+	talkedOnTo  session.Address // the other phone, if this one has talked on into that silence and awaits its answer
+	omits       bool            // its next frame leaves out numbers, to tell its receiver of a silence that it has reported
+	frozenAt    mono.Time       // when it was frozen in its call, until its user is heard again
+	missed      bool            // it has reported that the call has not arrived
 
 	// A phone that is made from a checkpoint has witnessed nothing before madeAt. madeBy stands for the cause of a silence that it finds.
 	madeAt mono.Time
 	madeBy session.Symptom
 }
+
+// silentSince returns since when a phone knows that it has taken no voice.
+func (f *flows) silentSince() mono.Time { return max(f.voiceTakenAt, f.talk.madeAt) }
 
 // troubles is nil until a phone has had any. It outlives the session.
 type troubles struct {
@@ -109,6 +110,7 @@ func (p *phone) noteFreezing() {
 // noteThaw follows the end of a freeze that began at some time, or at zero with no call. The target may have died with all that it knew.
 func (p *phone) noteThaw(frozenAt mono.Time) {
 	if length := p.now.Sub(frozenAt); frozenAt != 0 && length > dropsAfter {
+		p.active().talk.omits = true
 		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomHandover, Lasting: true, Length: length, Core: p.node.Core(), Cell: p.cell}, frozenAt})
 	}
 }
@@ -147,20 +149,23 @@ func (b *Beam) CallFrozenAt(i Index) mono.Time { return b.phone(i).active().talk
 func (b *Beam) NoteThaw(now mono.Time, i Index, frozenAt mono.Time) { b.at(now, i).noteThaw(frozenAt) }
 
 // offeredVoice precedes the sending of each voice packet.
-func (p *phone) offeredVoice() {
+func (p *phone) offeredVoice(ip session.Packet) {
 	f := p.active()
 	last := f.talk.offeredAt
+	if last == 0 {
+		last = p.inheritedTalk(ip)
+	}
 	f.talk.offeredAt, f.talk.frozenAt = p.now, 0
 	paused := last == 0 || p.now.Sub(last) > dropsAfter
-	unheard := p.now.Sub(f.voiceTakenAt)
 	if paused {
 		f.talk.offeredFrom, f.talk.lost, f.talk.unanswered = p.now, false, false
+		f.talk.pausedAt = last
 		p.endSilence()
 	}
-	if paused && last != 0 && f.talk.takenFrom <= last && unheard <= dropsAfter || p.pausedBothWays(last) {
-		p.notePause(last)
+	if paused && last != 0 {
+		p.judgePause(last, ip)
 	}
-	if unheard >= suspectAfter {
+	if p.now.Sub(f.voiceTakenAt) >= suspectAfter {
 		p.seekCause(!paused)
 	}
 }
@@ -169,51 +174,50 @@ func (p *phone) offeredVoice() {
 // once its gateway has stopped acknowledging too, or once another phone has been silent for longer than one takes to hang up.
 func (p *phone) watchReceiver(uplink *flow.Flow) {
 	f, to := p.flows, uplink.To
-	unheard := p.now.Sub(f.voiceTakenAt)
-	if unheard < lastingAfter || f.talk.offeredFrom > f.voiceTakenAt || p.inSilence() {
+	unheard := p.now.Sub(f.silentSince())
+	if unheard <= dropsAfter || f.talk.offeredFrom > f.voiceTakenAt || p.inSilence() || f.talk.unanswered {
 		return
 	}
-	if o := p.wallet.findFlowAccount(uplink.Far, to, p.wallet.profile.Rating()); to.Phone() && o != nil && o.unanswered >= stalledAfter {
-		f.talk.unanswered = true
-	}
-	if f.talk.lost {
-		return
-	}
-	report := radio.Trouble{Symptom: session.SymptomDownlinkLost, Lasting: true, Length: unheard, Core: f.talk.takenAt, Cell: p.cell}
 	if to.Phone() {
-		f.talk.lost = unheard > session.LostAfter
-	} else {
-		f.talk.lost = p.now.Sub(f.unacknowledged.since) >= lastingAfter
-		f.talk.unanswered = f.talk.lost
-		report.Target = to.Gateway().Core()
-	}
-	if f.talk.lost {
-		p.noteTrouble(trouble{report, f.voiceTakenAt})
-	}
-}
-
-// pausedBothWays reports whether a UE's call is resuming after a short time without voice in either direction.
-// That is all that an edge sees when two UEs in a call with each other lose their radio together.
-func (p *phone) pausedBothWays(since mono.Time) bool {
-	pause := p.now.Sub(since)
-	return p.relayed != nil && pause > dropsAfter && pause < redialTakes && since.Sub(p.flows.voiceTakenAt) < suspectAfter
-}
-
-// notePause notes that the phone was given nothing for a while in a call. A gateway takes that for a drop.
-func (p *phone) notePause(from mono.Time) {
-	t, symptom := p.troubled(), session.SymptomUESilent
-	if p.relayed == nil {
-		if t.mutedAt != 0 && from.Sub(t.mutedAt) < mutedEvery {
-			return
+		f.talk.talkedOnTo = cmp.Or(f.talk.talkedOnTo, uplink.Far)
+		if unheard > session.LostAfter {
+			p.noteFarEndSilent(0)
 		}
-		t.mutedAt, symptom = from, session.SymptomMuted
+	} else if unheard >= lastingAfter && p.now.Sub(f.unacknowledged.since) >= lastingAfter {
+		f.talk.unanswered = true
+		p.noteFarEndSilent(to.Gateway().Core())
 	}
-	p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
+}
+
+// watchFarPhone reports a call whose other phone has fallen silent, and then turns out to have gone. One that has hung up answers Closes.
+// This phone's user may have given up by then.
+func (p *phone) watchFarPhone() {
+	if p.flows == nil || p.flows.talk.talkedOnTo == 0 {
+		return
+	}
+	t := &p.flows.talk
+	open, gone := p.wallet.awaitsPhone(t.talkedOnTo)
+	if gone {
+		t.unanswered = true
+		p.noteFarEndSilent(0)
+	}
+	if gone || !open {
+		t.talkedOnTo = 0
+	}
+}
+
+// noteFarEndSilent reports the present silence, once. A call to another phone has no gateway.
+func (p *phone) noteFarEndSilent(gateway session.CoreID) {
+	if f := p.flows; !f.talk.lost {
+		f.talk.lost = true
+		report := radio.Trouble{Symptom: session.SymptomDownlinkLost, Lasting: true, Length: p.now.Sub(f.silentSince()), Core: f.talk.takenAt, Target: gateway, Cell: p.cell}
+		p.noteTrouble(trouble{report, f.silentSince()})
+	}
 }
 
 // symptom returns what keeps a phone's call from being heard now, as far as it can tell.
 func (p *phone) symptom() session.Symptom {
-	limited := !p.inEmergency()
+	limited, sends := !p.inEmergency(), p.state == served || p.state == searching && p.speaksUnanswered()
 	switch a := p.monitor.known(p.node.Shard()); {
 	case limited && (p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data):
 		return session.SymptomBarred
@@ -225,9 +229,9 @@ func (p *phone) symptom() session.Symptom {
 		return session.SymptomNoCover
 	case p.state == searching && p.surrendered != session.Tag{}:
 		return session.SymptomSurrendered
-	case p.state == searching || p.state == moving && p.renounced:
+	case !sends && (p.state == searching || p.state == moving && p.renounced):
 		return session.SymptomCoreSilent
-	case p.state != served || p.away != 0 || p.now < p.deafUntil:
+	case !sends || p.away != 0 || p.now < p.deafUntil:
 		return session.SymptomHandover
 	case a == nil || !a.listened(p.now):
 		return session.SymptomNone
@@ -243,7 +247,7 @@ func (p *phone) symptom() session.Symptom {
 func (p *phone) seekCause(underWay bool) {
 	f, symptom := p.flows, p.symptom()
 	if symptom == session.SymptomNone {
-		if p.inSilence() && p.now.Sub(p.troubles.open.seenAt) > lastingAfter {
+		if p.inSilence() && p.now.Sub(p.troubles.open.seenAt) > p.silencePatience() {
 			p.endSilence()
 		}
 		return
@@ -263,6 +267,15 @@ func (p *phone) seekCause(underWay bool) {
 		s.Lasting = true
 		p.noteSilence(s, p.now)
 	}
+}
+
+// silencePatience returns for how long a silence outlasts its symptom. No voice will end one whose far end was not talking, but Acks do.
+func (p *phone) silencePatience() time.Duration {
+	f := p.flows
+	if since := f.unacknowledged.since; p.troubles.open.from != f.voiceTakenAt && (since == 0 || p.now.Sub(since) < ackedWithin) {
+		return suspectAfter
+	}
+	return lastingAfter
 }
 
 // endSilence ends one whose cause has gone or whose user has hung up, with the far end still unheard.
@@ -298,22 +311,30 @@ func (p *phone) takingVoice(from *source, number frame.Number) {
 func (p *phone) heardAgain(from *source, number frame.Number) {
 	f := p.flows
 	high, _ := from.Window(frame.Voice).Latest()
-	// A stalled edge numbers its UEs' frames when it runs again, so those show no gap.
-	missing := from.Began(frame.Voice) && (number > high+1 || f.talk.unanswered) && p.now.Sub(f.voiceTakenAt) < callOverAfter
+	// The numbers of another flow, such as that of a new session or gateway node, say no more than a leap.
+	numbered := from.Began(frame.Voice) && from.TakenAt >= f.voiceTakenAt && !flow.Leaps(high, number)
+	talked := f.talk.talkedOnTo != 0 || f.talk.offeredFrom != 0 && f.talk.offeredFrom <= f.voiceTakenAt && p.now.Sub(f.talk.offeredAt) <= dropsAfter
+	missing := (numbered && flow.LostInSilence(high, number, talked) || !numbered && talked || f.talk.unanswered) && p.now.Sub(f.voiceTakenAt) < callOverAfter
 	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && p.now.Sub(p.troubles.open.seenAt) <= dropsAfter
 	if f.talk.lost && !f.talk.unanswered && from.Began(frame.Voice) && number == high+1 { // the far end had only paused
-		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(f.voiceTakenAt), Core: f.talk.takenAt, Cell: p.cell}, f.voiceTakenAt})
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(f.silentSince()), Core: f.talk.takenAt, Cell: p.cell}, f.silentSince()})
 	}
-	f.talk.lost, f.talk.unanswered = false, false
+	f.talk.lost, f.talk.unanswered, f.talk.talkedOnTo = false, false, 0
 	if !missing && !explained {
 		p.endSilence()
 		return
+	}
+	if numbered && flow.LostInSilence(high, number, false) && f.voiceTakenAt < f.talk.madeAt { // its books have the last number before the stop
+		p.judgeTakeover()
 	}
 	s := &p.troubled().open
 	if s.Symptom == session.SymptomNone {
 		s.Symptom, s.Cell = session.SymptomDownlinkLost, p.cell
 	}
 	s.from, s.Core, s.Lasting, s.underWay = f.voiceTakenAt, f.talk.takenAt, false, true
+	if f.talk.offeredFrom > s.from && f.talk.pausedAt.Sub(s.from) < suspectAfter && p.now.Sub(f.talk.offeredFrom) > dropsAfter { // it is of another call
+		s.from = f.talk.offeredFrom
+	}
 	p.noteSilence(s, p.now)
 	*s = silence{}
 }
@@ -353,19 +374,6 @@ func (p *phone) noteEvent(e *Event) {
 	}
 }
 
-// NoteStop has a phone report that its call has been silent since some time, because its edge did not run.
-func (b *Beam) NoteStop(now mono.Time, i Index, since mono.Time) {
-	p := b.at(now, i)
-	p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomEdgeRestarted, Length: now.Sub(since), Core: p.node.Core(), Cell: p.cell}, since})
-}
-
-// NoteIdleArrival follows the commit of a UE that has come with no handover. Any call of its has paused since its last edge heard it.
-func (b *Beam) NoteIdleArrival(i Index) {
-	if f := b.phone(i).flows; f != nil && f.talk.madeAt == 0 {
-		f.talk.offeredAt = f.voiceAt
-	}
-}
-
 // NoteRefusal has a phone report a refusal that its edge has made.
 func (b *Beam) NoteRefusal(now mono.Time, i Index, cause session.Cause) {
 	b.at(now, i).noteRefusal(cause)
@@ -396,6 +404,8 @@ func (p *phone) noteTrouble(news trouble) {
 
 // stepTroubles is a step of a phone that is served.
 func (p *phone) stepTroubles() {
+	p.watchFarPhone()
+	p.endTalk()
 	t := p.troubles
 	if t == nil {
 		return

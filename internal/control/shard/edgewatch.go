@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/level"
@@ -23,9 +24,10 @@ const edgeStopSettles = 6 * peer.EdgeAliveEvery
 type edgeWatch map[session.NodeID]heardEdge
 
 type heardEdge struct {
-	at   mono.Time // or when this term began, if this replica never has
-	down bool      // the packet paths have been told so
-	stop *edgeStop // that has yet to be judged
+	at     mono.Time     // or when this term began, if this replica never has
+	ranFor time.Duration // by its last beat, or zero
+	down   bool          // the packet paths have been told so
+	stop   *edgeStop     // that has yet to be judged
 }
 
 // edgeStop is the time between the last beat of one of an edge's runs, and the beginning of the next.
@@ -33,6 +35,7 @@ type edgeStop struct {
 	from, until mono.Time
 	judgedAt    mono.Time
 	wasDown     bool
+	afresh      bool
 }
 
 // newEdgeWatch goes on from what this replica heard as a follower, since an edge may have died with the last leader. Below level 6 all are silent.
@@ -49,11 +52,12 @@ func (s *Shard) newEdgeWatch() edgeWatch {
 func (l *lead) heardEdge(edge session.NodeID, m *peer.EdgeAlive) {
 	at := l.s.now.Add(-l.s.waited)
 	last, watched := l.edges[edge]
-	heard, ranFrom := heardEdge{at: max(at, last.at), stop: last.stop}, at.Add(-max(m.For, 0))
+	heard, ranFrom := heardEdge{at: max(at, last.at), ranFor: m.For, stop: last.stop}, at.Add(-max(m.For, 0))
+	afresh := m.Afresh && ranFrom > last.at && (last.ranFor == 0 || m.For < last.ranFor) // or the beat is only late
 	switch {
-	case watched && ranFrom.Sub(last.at) > edgeStopCounts:
+	case watched && (ranFrom.Sub(last.at) > edgeStopCounts || afresh):
 		l.judgeStop(edge, last.stop)
-		heard.stop = &edgeStop{last.at, ranFrom, l.s.runningSince().Add(edgeStopSettles), last.down}
+		heard.stop = &edgeStop{last.at, ranFrom, l.s.runningSince().Add(edgeStopSettles), last.down, afresh}
 	case last.down:
 		l.tellOfEdge(edge, last.at, peer.EdgeSilent{Length: at.Sub(last.at)})
 	case heard.stop != nil:
@@ -77,8 +81,8 @@ func (l *lead) judgeStop(edge session.NodeID, stop *edgeStop) {
 		return
 	}
 	length := max(stop.until.Sub(stop.from), 0)
-	if stopped := length > edgeStopCounts; stopped || stop.wasDown {
-		l.tellOfEdge(edge, stop.from, peer.EdgeSilent{Length: length, Stopped: stopped})
+	if stopped := length > edgeStopCounts || stop.afresh; stopped || stop.wasDown {
+		l.tellOfEdge(edge, stop.from, peer.EdgeSilent{Length: length, Stopped: stopped, Afresh: stop.afresh})
 	}
 }
 

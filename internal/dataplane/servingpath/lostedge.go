@@ -11,6 +11,7 @@ import (
 )
 
 // When its leader misses an edge, a replica reports that edge's sessions for their histories. Only it knows which were in a call.
+// It leaves those calls to an edge that is soon back with its records, since only that knows when it stopped.
 
 const (
 	// Reports go unservedAtOnce in each unservedEvery, so that they never crowd out the phones' signals.
@@ -50,10 +51,10 @@ func (p *Path) edgeSilent(m *peer.EdgeSilent) {
 			return
 		}
 		report := func(symptom session.Symptom) {
-			t := radio.Trouble{Symptom: symptom, Length: m.Length, Lasting: m.Lasting, Core: p.links.Self.Core(), Cell: b.Cell}
+			t := radio.Trouble{Symptom: symptom, Length: m.Length, Lasting: m.Lasting || m.Afresh && symptom == session.SymptomEdgeDown, Core: p.links.Self.Core(), Cell: b.Cell}
 			reports = append(reports, unserved{b.ID, from, t})
 		}
-		if !wasOpen && b.traffic != nil && min(b.traffic.voiceAt, b.heardAt) > from.Add(-inCall) {
+		if !wasOpen && (m.Lasting || m.Afresh) && b.traffic != nil && min(b.traffic.voiceAt, b.heardAt) > from.Add(-inCall) {
 			report(session.SymptomEdgeDown)
 		}
 		if m.Length >= shortestOutage && p.first(b) {

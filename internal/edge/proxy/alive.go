@@ -14,8 +14,8 @@ import (
 type uptime struct {
 	from, beatAt mono.Time
 	stoppedAt    mono.Time // the last beat before from, if that is known
-	keepUntil    mono.Time // of its beats: a successor needs them while calls are due here
 	beats        int
+	afresh       bool // it has begun with no records, and not stopped since
 }
 
 // lastStop returns when the edge last stopped for long enough to drop a call, and when it ran again.
@@ -33,10 +33,7 @@ func (p *Proxy) lastStop() (from, until mono.Time) {
 	}
 }
 
-// awaitCall follows the word to a source that a call may come.
-func (p *Proxy) awaitCall(a *arrival) {
-	a.readyAt, p.uptime.keepUntil = p.now, p.now.Add(stagedPatience)
-}
+func (p observer) LastStop() (from, until mono.Time) { return p.lastStop() }
 
 // noteLateArrival reports a call that came while the edge was stopped. No core served it then, so none is its witness.
 func (p *Proxy) noteLateArrival(u *ue) {
@@ -57,13 +54,12 @@ func (p *Proxy) sayAlive() mono.Time {
 		return due
 	}
 	u.stoppedAt, u.from = p.lastStop()
+	u.afresh = u.afresh && (u.beatAt == 0 || u.from != p.now)
 	u.beatAt = p.now
-	if p.now < u.keepUntil {
-		c, kept := wire.Writer(p.record[:0]), p.records.Clock().Keep(p.now)
-		wire.Int(&c, &kept)
-		p.record = c.Buffer()
-		p.records.Put(records.Uptime, 0, p.record)
-	}
+	c, kept := wire.Writer(p.record[:0]), p.records.Clock().Keep(p.now)
+	wire.Int(&c, &kept)
+	p.record = c.Buffer()
+	p.records.Put(records.Uptime, 0, p.record)
 	u.beats++
 	for i := range p.topology.Core(p.core).Shards {
 		shard := p.core.Shard(i)
@@ -71,7 +67,7 @@ func (p *Proxy) sayAlive() mono.Time {
 			continue
 		}
 		if to := p.mesh.Pick(p.now, shard, u.beats%p.topology.Replicas(shard)); p.mesh.Usable(p.now, to) && p.mesh.Backlog(to, mesh.Bulk) == 0 {
-			p.mesh.Send(p.now, to, mesh.Bulk, peer.EdgeMessage(&peer.EdgeAlive{For: p.now.Sub(u.from)}))
+			p.mesh.Send(p.now, to, mesh.Bulk, peer.EdgeMessage(&peer.EdgeAlive{For: p.now.Sub(u.from), Afresh: u.afresh}))
 		}
 	}
 	return p.now.Add(peer.EdgeAliveEvery)

@@ -65,6 +65,7 @@ type remains struct {
 // KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
+	p.uptime.afresh = s.Turn() == 1
 	p.journal.resume(s)
 	p.restoreChannels()
 	p.restoreRequests()

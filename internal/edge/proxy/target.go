@@ -111,7 +111,7 @@ func (p *Proxy) answerIfReady(u *ue) {
 	if a := u.arrival; a.offered && a.accepted {
 		a.watch.at = p.now
 		if a.inCall {
-			p.awaitCall(a)
+			a.readyAt = p.now
 		} else {
 			a.watch.announcedAt = p.now // it has no voice to send for
 		}
@@ -272,12 +272,5 @@ func (p *Proxy) HearsSource(id UE) bool {
 func (p *Proxy) tendArrival(u *ue) {
 	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {
 		u.arrival = nil
-	}
-}
-
-// ArrivedIdle follows the Commit of a UE that no gNB has handed over.
-func (p *Proxy) ArrivedIdle(now mono.Time, id UE) {
-	if p.at(now, id) != nil {
-		p.beam.NoteIdleArrival(id.index())
 	}
 }

@@ -109,10 +109,9 @@ func symptomOf(silence *event.Event) session.Symptom {
 	return symptomFarEndSilent
 }
 
-// isOnlyACause reports whether a phone that was made from a checkpoint has missed frames, and nobody has seen a silence long enough to be a drop.
+// isOnlyACause reports whether somebody knows what would explain a drop, but nobody has seen a silence that is long enough.
 func (d *Drop) isOnlyACause() bool {
-	ofCheckpoint := d.Symptom == session.SymptomEdgeRestarted || d.Symptom == session.SymptomUnexplained
-	return ofCheckpoint && d.LengthMs < event.Milliseconds(session.DropsAfter)
+	return !d.Lasting && d.LengthMs < event.Milliseconds(session.DropsAfter)
 }
 
 // hadLeft reports whether a source has missed a UE that was just then handed over. It may not have heard so.

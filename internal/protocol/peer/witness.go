@@ -28,10 +28,16 @@ func (m *Witnessed) Code(c *wire.Codec) {
 const EdgeAliveEvery = 50 * time.Millisecond
 
 // EdgeAlive says that an edge runs, and for how long it has without a restart or a stall.
-type EdgeAlive struct{ For time.Duration }
+type EdgeAlive struct {
+	For    time.Duration
+	Afresh bool // it began that run with no records, so any call that it had is lost
+}
 
 // Code implements wire.Coder.
-func (m *EdgeAlive) Code(c *wire.Codec) { wire.Int(c, &m.For) }
+func (m *EdgeAlive) Code(c *wire.Codec) {
+	wire.Int(c, &m.For)
+	c.Bool(&m.Afresh)
+}
 
 // EdgeSilent is a leader's word to its shard's packet paths that it did not hear an edge for some time.
 type EdgeSilent struct {
@@ -39,6 +45,7 @@ type EdgeSilent struct {
 	Ago, Length time.Duration
 	Lasting     bool
 	Stopped     bool // the edge is back, and says itself that it did not run
+	Afresh      bool // and that it has lost its calls
 }
 
 // Code implements wire.Coder.
@@ -48,4 +55,5 @@ func (m *EdgeSilent) Code(c *wire.Codec) {
 	wire.Int(c, &m.Length)
 	c.Bool(&m.Lasting)
 	c.Bool(&m.Stopped)
+	c.Bool(&m.Afresh)
 }

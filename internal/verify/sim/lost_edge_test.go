@@ -112,6 +112,25 @@ func TestAQuickRestartOfAnEdgeWhoseCallsHaveJustChangedGatewayNodeIsNoDrop(t *te
 	})
 }
 
+// Bug 3189.
+func TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop(t *testing.T) {
+	t.Parallel()
+	l := withWholeEdges()
+	l.edges, l.history = l.edges[:3], &chronicle{}
+	playSeed(t, 1, l, func(s scene) {
+		a, b := s.registered(planeA), s.registered(planeA)
+		call := s.converse(a, b, voiceFlow)
+		s.run(3 * second)
+		call.over = true
+		s.run(2 * second)
+		edgeBlows["restarts"](s, s.edges[1], 100*ms)
+		s.run(2 * second)
+		s.converse(a, b, voiceFlow)
+		s.run(3 * second)
+		s.require(len(s.dropsOf(a))+len(s.dropsOf(b)) == 0, "they have %+v and %+v", s.dropsOf(a), s.dropsOf(b))
+	})
+}
+
 // Bug 2872.
 func TestAUEThatLosesItsRadioInACallHasTheDropThoughAnotherEdgeFetchesIt(t *testing.T) {
 	t.Parallel()

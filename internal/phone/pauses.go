@@ -1,0 +1,117 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+)
+
+// A native phone that is given no voice knows that its user has paused. An edge does not: the UE may have lost its radio, or the edge
+// itself may have stopped. So it judges each such time when the voice returns, and tells the call's other end of a drop by the numbers.
+
+const (
+	// A phone that stops sending whenever its user listens reports one such pause in mutedEvery.
+	mutedEvery = 20 * time.Second
+
+	// A call's checkpoint is no older than checkpointLasts, unless its edge was away for so long that its core has reported that.
+	checkpointLasts = 4 * time.Second
+	// A call that resumes on its ports within redialTakes was not hung up and dialled again.
+	redialTakes = 3 * time.Second
+)
+
+// inheritedTalk returns until when a phone's user is taken to have talked to its predecessor, if any. A last state says so exactly.
+// A call that is in a checkpoint is taken to have lasted.
+func (p *phone) inheritedTalk(next session.Packet) mono.Time {
+	f := p.flows
+	switch {
+	case f.talk.madeAt <= f.voiceAt:
+		return f.voiceAt
+	case f.talk.offeredFrom == 0 || f.talk.madeAt.Sub(f.voiceAt) > checkpointLasts || !f.goesOnWith(next):
+		return 0
+	}
+	if p.callsPhone() || f.voiceAt.Sub(f.voiceTakenAt) > dropsAfter { // or the numbers of its downlink will tell
+		p.judgeTakeover()
+	}
+	return f.talk.madeAt
+}
+
+// endTalk has a new checkpoint taken once a UE's voice has stopped, or a successor would take its call to have lasted.
+func (p *phone) endTalk() {
+	if p.relayed == nil || p.flows == nil || p.flows.talk.offeredFrom == 0 || p.flows.talk.offeredAt == 0 {
+		return
+	}
+	if t := &p.flows.talk; p.now.Sub(t.offeredAt) > dropsAfter {
+		t.offeredFrom = 0
+		p.outdate()
+	} else if p.now.Sub(t.offeredAt) >= session.InCallFor {
+		p.wake(t.offeredAt.Add(dropsAfter + time.Millisecond))
+	}
+}
+
+// goesOnWith reports whether a frame has the ports of the last that was sent. Another call usually has others.
+func (f *flows) goesOnWith(next session.Packet) bool {
+	own, far := next.Ports()
+	return own == f.spoke.OwnPort && far == f.spoke.Port
+}
+
+func (p *phone) callsPhone() bool { return p.cfg.Topology.PeerOf(p.flows.spoke.Far).Phone() }
+
+// judgePause follows a time in which the phone was given no voice.
+func (p *phone) judgePause(from mono.Time, next session.Packet) {
+	f := p.flows
+	farTalked := f.talk.takenFrom.Sub(from) < suspectAfter && p.now.Sub(f.voiceTakenAt) <= dropsAfter
+	farPaused := p.now.Sub(from) < redialTakes && from.Sub(f.silentSince()) <= dropsAfter && f.goesOnWith(next)
+	symptom := session.SymptomUESilent
+	if from == f.talk.madeAt {
+		symptom = f.talk.madeBy
+	}
+	switch {
+	case p.relayed == nil:
+		if farTalked {
+			p.noteMuted(from)
+		}
+	case p.edgeStoppedSince(from):
+		p.noteUnsent(session.SymptomEdgeRestarted, from)
+	case farTalked, farPaused && p.callsPhone(): // two UEs can lose their radio together
+		p.noteUnsent(symptom, from)
+	case farPaused: // the call may have been hung up, and its gateway knows. This is only the cause of a drop that it has seen.
+		p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Core: p.node.Core(), Cell: p.cell}, from})
+	}
+}
+
+// judgeTakeover follows a sign that a restored call was going on when its edge stopped. That may have run for a beat after it last said so.
+func (p *phone) judgeTakeover() {
+	from, until := p.relay.LastStop()
+	restored := p.flows.talk.madeBy == session.SymptomEdgeRestarted
+	if restored && !p.flows.talk.omits && from != 0 && until.Sub(from) > dropsAfter+peer.EdgeAliveEvery && p.now.Sub(max(until, p.flows.talk.madeAt)) < session.InCallFor {
+		p.noteUnsent(session.SymptomEdgeRestarted, from)
+	}
+}
+
+// edgeStoppedSince reports whether a stop of its edge accounts for all the time since a phone's last frame.
+func (p *phone) edgeStoppedSince(last mono.Time) bool {
+	from, until := p.relay.LastStop()
+	return last < until && from.Sub(last) < session.InCallFor && p.now.Sub(until) < session.InCallFor
+}
+
+// noteUnsent reports a silence of a UE's uplink that ends now, and passes it on to the call's other end.
+func (p *phone) noteUnsent(symptom session.Symptom, from mono.Time) {
+	p.active().talk.omits = true
+	p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
+}
+
+// noteMuted reports a native phone's pause, which a gateway takes for a drop.
+func (p *phone) noteMuted(from mono.Time) {
+	if t := p.troubled(); t.mutedAt == 0 || from.Sub(t.mutedAt) >= mutedEvery {
+		t.mutedAt = from
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
+	}
+}
+
+// NoteStop has a phone report that its call has been silent since some time, because its edge did not run.
+func (b *Beam) NoteStop(now mono.Time, i Index, since mono.Time) {
+	b.at(now, i).noteUnsent(session.SymptomEdgeRestarted, since)
+}
