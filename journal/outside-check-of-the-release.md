@@ -155,6 +155,17 @@ Each of these changes lets the judge accept more, or changes the load. Nobody el
 | A move that was listed 6 s late | Its target was dead. | Then 15 s pass. |
 | Silences in seeds 3 and 4 | The machine stalled. | Time is not judged for 2 s after a stall of 60 ms, or a tenth stolen. Those silences are counted. |
 
+## Narrower rules
+
+These came after the runs above, from [a second reading](second-reading-of-the-release.md#the-outside-checks-allowances).
+
+| was | is |
+|---|---|
+| A stall excused any silence that began within 2 s of it. | It excuses its own length. |
+| Any gap of 200 ms near a listed drop justified it, and so did a pause between calls. | One way of a call must have been silent for 280 ms, from at most 300 ms after the drop's date. IMS calls are judged too. |
+| A drop had to be listed from 1.2 s on, but not in a call's first second, nor for a UE that lost its radio. | It must from 0.5 s on, once the call has been heard, unless both UEs lost their radio. That now holds for IMS callers too, but not for SIPp's callees, which only echo. |
+| A move could be listed 15 s late if either core was severed. | Only if its target was. |
+
 ## Not judged
 
 - **The main job's load.** About 50 calls and 3,600 packets a second fill no edge. Storms of 25,000, overload and the gap's bounds are the lab's.

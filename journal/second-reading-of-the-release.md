@@ -65,7 +65,7 @@ With the calls at two thirds of the budget, all three still had it a minute afte
 
 ## The outside check's allowances
 
-Another reader took 3ad8f42e and ffd6efab, by reading only. The allowances for strangers' 4 kB, the gNB's 20 ms and the BYE stand. These are wider than their reasons, and have not been narrowed:
+Another reader took 3ad8f42e and ffd6efab, by reading only. The allowances for strangers' 4 kB, the gNB's 20 ms and the BYE stand. These were wider than their reasons, and have since been [narrowed](outside-check-of-the-release.md#narrower-rules):
 
 - One stall of the recorder excuses a silence of any length. It should excuse only its own length. The full run excused none by it.
 - Any gap of 200 ms near a drop in a history justifies that drop, however long, though a drop needs 300. A silence that begins in a call's first second need not be listed, which the manual does not say.

@@ -7,10 +7,10 @@ from reading import FOREVER, SEVERING
 DROP, RTP_BYTES = 0.3, 200
 
 
-def silences(times, since, until):
+def silences(times, since, until, longer_than=DROP):
     """From the first packet on."""
     times = sorted(t for t in times if since <= t <= until)
-    return [(a, b) for a, b in zip(times, times[1:] + [until]) if b - a > DROP]
+    return [(a, b) for a, b in zip(times, times[1:] + [until]) if b - a > longer_than]
 
 
 def ims_calls(r):
@@ -44,8 +44,8 @@ def calls(r):
     for kind, ues, times, began, ended in ways_of_calls(r):
         u, first = min(ues), min(times, default=ended)
         torn = lambda a, b: [e["t"] for v in ues for e in r.did(v, ["torn"], a, b)]
-        if ended - began > 3 and not r.during(began - 3, began + 3, SEVERING) and not torn(began - 3, began + 3) and not r.starved(began, began + 3):
-            yield "a call is heard within 3 s", first < began + 3, r.say(u, began, first)
+        if ended - began > 3 and not r.during(began - 3, began + 3, SEVERING) and not torn(began - 3, began + 3):
+            yield "a call is heard within 3 s", first - r.stalled(began, first) < began + 3, r.say(u, began, first)
         gaps, dropped = silences(times, began, ended), []
         for a, b in gaps:
             case = f"{kind}, {b - a:.2f} s: " + r.say(u, a, b)
@@ -53,8 +53,8 @@ def calls(r):
                 yield "a severed call is back within 15 s of the fault's end", b < max(f["t"] for f in severing + r.severed(ues, a, b)) + 15, case
             elif lost := torn(a - 0.2, a + DROP):
                 yield "a UE that lost its radio link is back within 15 s", b < max(lost + [f["t"] for f in r.severed(ues, a, b)]) + 15, case
-            elif r.starved(a, a + DROP):
-                yield "(silences that are not judged, since the machine stalled)", True, case
+            elif b - a - r.stalled(a, b) <= DROP:
+                yield "(silences that a stall of the machine accounts for)", True, case
             else:
                 dropped.append(case)
         yield f"{kind} is never silent for 300 ms", not dropped, " | ".join(dropped)
@@ -186,7 +186,7 @@ def admission(r):
         times, ended = sorted(f.heard.values()), min(f.ended, r.act_end(f.began))
         settled = next((t for t, later in zip(times, times[75:]) if later - t < 1.6), None)
         if settled:
-            cuts = [(a, b) for a, b in silences(times, settled, ended) if not any(-0.5 < a - e.began < 1 for e in urgent) and not r.starved(a, a + DROP)]
+            cuts = [(a, b) for a, b in silences(times, settled, ended) if not any(-0.5 < a - e.began < 1 for e in urgent) and b - a - r.stalled(a, b) > DROP]
             yield "an admitted call gives way only to an emergency", not cuts, cuts and r.say(f.ue, *cuts[0])
 
 

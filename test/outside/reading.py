@@ -109,8 +109,17 @@ class Record:
         return [f for f in self.during(since, until) if f["who"].startswith("ground") or f["who"][0] in "pe" and (int(f["who"].split("-")[1][0]) in planes or f["kind"] == "crosslink")]
 
     def starved(self, since, until):
-        """Whether the machine failed the test then, or in the 2 s before, so that no rule about time can be judged."""
+        """Whether the machine failed the test then, or in the 2 s before, so that a measured budget cannot be judged."""
         return any(e["t0"] < until and since - 2 < e["t"] for e in self.starvations)
+
+    def stalled(self, since, until):
+        """How much of that time the machine took from the test. Several watchers may have seen one stall."""
+        within = lambda e: max(0, min(e["t"], until) - max(e["t0"], since))
+        stolen = sum(within(e) * e["stolen"] for e in self.starvations if e["e"] == "machine")
+        covered, end = 0, since
+        for e in sorted((e for e in self.of["stall"] if within(e)), key=lambda e: e["t0"]):
+            covered, end = covered + max(0, min(e["t"], until) - max(e["t0"], end)), max(end, e["t"])
+        return max(stolen, covered)
 
     def say(self, u, since, until=None):
         t0, until = self.start["t"], until or since

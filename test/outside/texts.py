@@ -7,6 +7,7 @@ from money import bills_by_ue
 from reading import FOREVER, when
 
 UNKNOWN, APPLICATION = "447700999999", "7000"
+MAY_LIST, MUST_LIST, SLACK = 0.28, 0.5, 0.3  # a witness is a frame from the ear, and has another clock
 
 
 def sms_in(body):
@@ -107,7 +108,7 @@ def histories(r):
         for arrival in r.did(u, ["handed-over"], since, min(until, r.restore[0] if not restored else FOREVER) - 3):
             t, p = arrival["t"], arrival["gnb"] // 10
             if r.planes(u, t - 0.001, t - 0.001) != {p} and not r.did(u, ["off", "dies", "dismissed", "rejected"], t - 1, t + 1):
-                late = max([t] + [f["t"] for f in r.during(t, t + 3)]) + (15 if r.severed([u], t, t) else 3)  # a dead core takes nobody
+                late = max([t] + [f["t"] for f in r.during(t, t + 3)]) + (15 if any(f["plane"] == p for f in r.severed([u], t, t)) else 3)  # a dead core takes nobody
                 yield "it has each handover to another core", any(h["core"] == f"plane-{p}" and t - 2 < h["t"] < late for h in of("move")) or in_gap(t), r.say(u, t)
         for h in of("move") if r.roles[u] in ("pair", "ims", "web", "download", "roamer") else ():
             yield "it has no move of a connected UE to a core that it did not reach", int(h["core"][-1]) in r.planes(u, h["t"] - 15, h["t"] + 2), r.say(u, h["t"]) + h["text"]
@@ -121,14 +122,19 @@ def histories(r):
             billed = sum(b["dataVolume" + way.title()] for b in mine[u] if b["recordId"].split("_")[1] == generations[-restored])
             listed = sum(h["usage"][way + "_bytes"] for h in of("usage"))
             yield "its usage adds up to the bill", listed == billed, f"UE {u} ({r.roles[u]}) {way}: {listed - billed:+} of {billed}, gaps {gaps}"
-        if r.roles[u] in ("call", "pair"):
-            quiet = [(a, b, b < ended) for times, began, ended in heard[u] if since < began < until for a, b in silences(times, began, ended) if a > began + 1]
-            for a, b, _ in (s for s in quiet if s[2] and s[1] - s[0] > 1.2 and not (r.roles[u] == "pair" and r.did(u, ["torn"], s[0] - 3, s[1]))):
-                yield "it has each drop of over a second", any(a - 1.5 < h["t"] < b + 3 for h in of("drop")) or in_gap(a), r.say(u, a, b)
-            for h in of("drop"):  # a pause between two calls is a silence too
-                t = h["t"]
-                ways = [sorted([t - 3, t + 2] + [x for f in r.flows_of[u] if (f.receiver == u) == down for x in f.heard.values() if t - 3 < x < t + 2]) for down in (False, True)]
-                yield "it has no drop that nobody heard", any(b - a > 0.2 for times in ways for a, b in zip(times, times[1:])), r.say(u, t) + h["text"]
+        if r.roles[u] in ("call", "pair", "ims"):
+            calls = [(times, began, ended) for times, began, ended in heard[u] if since < began < until]
+            echoes = r.roles[u] == "ims" and u % 2  # so when it hears nothing it sends nothing, as if it had hung up (3188)
+            drops = [(h, h["t"], h["t"] + h.get("length_ms", 0) / 1000) for h in of("drop")]
+            for a, b in ((a, b) for times, began, ended in calls for a, b in silences(times, began, ended, MUST_LIST) if b < ended and not echoes):
+                both_torn = r.roles[u] != "call" and all(r.did(v, ["torn"], a - 3, b) for v in (u, u ^ 1))  # the limits say so
+                yield "it has each drop of over half a second", any(a - 1.5 < t < b and a < end + SLACK for _, t, end in drops) or in_gap(a) or both_torn, r.say(u, a, b)
+            # A call that cannot begin may be dated from the end of the one before it. One that is hung up may have been dropped first.
+            quiet = [(-FOREVER if a == began else a, a, b) for times, began, ended in calls for a, b in silences([began, *times], began, min(ended, until), MAY_LIST)]
+            for h, t, end in drops:
+                if r.act_end(t) - 1 > t:  # the roles stop there, and some of their calls go on
+                    heard_by_it = [(a, b) for earliest, a, b in quiet if earliest - SLACK < t < b and a < end + SLACK]
+                    yield "it has no drop that nobody heard", bool(heard_by_it), r.say(u, t) + h["text"]
     for e in r.of["who-had"]:
         if not r.did(e["ue"], ["off", "dies", "dismissed"], e["at"], e["at"] + 1.5):
             yield "`who-had` names an address's holder alone, also after the restore", {a["imsi"] for a in e["answer"]["assignments"]} == {r.imsis[e["ue"]]}, r.say(e["ue"], e["at"]) + str(e["answer"])
