@@ -153,6 +153,7 @@ Each of these changes lets the judge accept more, or changes the load. Nobody el
 | IMS calls that SIPp did not finish | SIPp ends at its first answer to a BYE, or at a stray one. | A call is judged by its RTP, and its BYE only with no fault. |
 | Drops in a history between two calls; none for a call's first second | The pause is a silence, and a call that has just begun has no witness yet. | Both pass. |
 | A move that was listed 6 s late | Its target was dead. | Then 15 s pass. |
+| Six moves to a core whose gNBs the UEs had not reached | Their own core had been killed during an announced move, so their edge used the other, as the manual says. | Just that passes. |
 | Silences in seeds 3 and 4 | The machine stalled. | Time is not judged for 2 s after a stall of 60 ms, or a tenth stolen. Those silences are counted. |
 
 ## Narrower rules

@@ -90,6 +90,12 @@ def texts(r):
             yield "each saved SMS is billed once", least <= billed(group) <= most, f"UE {u}, group {group}: {billed(group)} of {least} to {most}"
 
 
+def took_refuge(r, u, p, t):
+    """Whether a UE's own core was dead during an announced move of its cell, of which p is the other core. Its edge may then use that."""
+    dead = {f["plane"] for f in r.during(t, t, ["plane-kill"])} & r.planes(u, t, t)
+    return any(w["planned"] and w["cell"] == r.start["cells"][u] and w["t"] - 2 < t < w["closes"] and {w["source"], w["target"]} == dead | {p} for w in r.of["window"] if dead)
+
+
 def histories(r):
     mine = bills_by_ue(r)
     heard = collections.defaultdict(list)
@@ -111,7 +117,8 @@ def histories(r):
                 late = max([t] + [f["t"] for f in r.during(t, t + 3)]) + (15 if any(f["plane"] == p for f in r.severed([u], t, t)) else 3)  # a dead core takes nobody
                 yield "it has each handover to another core", any(h["core"] == f"plane-{p}" and t - 2 < h["t"] < late for h in of("move")) or in_gap(t), r.say(u, t)
         for h in of("move") if r.roles[u] in ("pair", "ims", "web", "download", "roamer") else ():
-            yield "it has no move of a connected UE to a core that it did not reach", int(h["core"][-1]) in r.planes(u, h["t"] - 15, h["t"] + 2), r.say(u, h["t"]) + h["text"]
+            p = int(h["core"][-1])
+            yield "it has no move of a connected UE to a core that it did not reach", p in r.planes(u, h["t"] - 15, h["t"] + 2) or took_refuge(r, u, p, h["t"]), r.say(u, h["t"]) + h["text"]
         for what, cause in ("top-up", "top_up"), ("bundle", "add_bundle"):
             sold = sorted(s["bytes"] for s in r.did(u, [what], since, until) if s["code"] // 100 == 2)
             listed = sorted(int(re.search(r"([\d,]+) B", h["text"])[1].replace(",", "")) for h in of("change") if h["cause"] == cause)
