@@ -285,7 +285,7 @@ func TestAHistoryHasTheDataThatWasLost(t *testing.T) {
 					s.run(15 * second)
 					lines := timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0)
 					for direction, from := range map[string]*subscriber{"uplink": a, "downlink": nil} {
-						first := slices.IndexFunc(s.packets, func(p packet) bool { return p.from == from && p.copies == 0 && p.sentAt > began-second })
+						first := slices.IndexFunc(s.packets, func(p packet) bool { return p.from == from && p.copies == 0 && !p.unsent && p.sentAt > began-second })
 						found := slices.DeleteFunc(slices.Clone(lines), func(l model.Event) bool { return l.Kind != "loss" || l.Cause != direction })
 						if first < 0 || name == "a gateway" && from == nil { // what a dead gateway is sent has never been in the network
 							s.require(len(found) == 0, "it has %+v", found)

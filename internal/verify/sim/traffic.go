@@ -38,6 +38,7 @@ type packet struct {
 	countedFor *subscriber // by the last whole edge that sent it on N3
 	sentTo     []*tower
 	stranded   bool // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
+	unsent     bool // its UE had no gNB, and dropped it
 	excessive  bool // a gateway may clear its mark
 }
 

@@ -207,6 +207,8 @@ func (h played) send(ip session.Packet) {
 	h.requestService()
 	if c := h.ue.at; c != nil && !h.ue.inAir && !h.ue.idle {
 		c.do(func(p *proxy.Proxy, now mono.Time) { p.Send(now, c.ue, ip) })
+	} else if p := h.w.packetIn(ip); p != nil {
+		p.unsent = true
 	}
 }
 
