@@ -184,6 +184,7 @@ func (f *flows) code(c *stateCoder) {
 	c.Time(&f.voiceTakenAt)
 	c.Time(&f.talk.offeredFrom)
 	wire.Int(c.Codec, &f.talk.talkedOnTo)
+	c.Time(&f.talk.recalledAt)
 	c.Time(&f.talk.madeAt)
 	wire.Int(c.Codec, &f.talk.madeBy)
 	f.standing.Code(c.Codec, c.Now)

@@ -145,6 +145,9 @@ func (p *phone) passOn(body []byte) {
 // Thaw ends a phone's handover at its source. One that was frozen asks its core for the Status that it may have ignored.
 func (b *Beam) Thaw(now mono.Time, i Index) {
 	p := b.at(now, i)
+	if p.relayed.lent && p.flows != nil {
+		p.flows.talk.recalledAt = now
+	}
 	p.relayed.lent = false
 	p.wallet.endLoan()
 	if !p.relayed.frozen {

@@ -67,6 +67,8 @@ func (p *phone) judgePause(from mono.Time, next session.Packet) {
 	symptom := session.SymptomUESilent
 	if from == f.talk.madeAt {
 		symptom = f.talk.madeBy
+	} else if p.isLent() || f.talk.recalledAt > from { // the UE may have spoken to a target
+		symptom = session.SymptomHandover
 	}
 	switch {
 	case p.relayed == nil:

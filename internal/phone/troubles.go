@@ -47,6 +47,7 @@ type talk struct {
 	talkedOnTo  session.Address // the other phone, if this one has talked on into that silence and awaits its answer
 	omits       bool            // its next frame leaves out numbers, to tell its receiver of a silence that it has reported
 	frozenAt    mono.Time       // when it was frozen in its call, until its user is heard again
+	recalledAt  mono.Time       // when a handover for which its UE had been told to go was last given up
 	missed      bool            // it has reported that the call has not arrived
 
 	// A phone that is made from a checkpoint has witnessed nothing before madeAt. madeBy stands for the cause of a silence that it finds.
