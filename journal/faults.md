@@ -1106,6 +1106,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3189 | The first form of the fix of 2872 listed a restart between two calls as a drop, by a checkpoint of the first | Fixed: a call's end is checkpointed | `TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop` |
 | 3190 | `TestAHistoryHasTheDataThatWasLost` failed once a handover's timing had shifted. It asked for a packet that the simulated UE had dropped between two gNBs. | The test was wrong: no edge ever had that packet | The same |
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |
+| 3192 | `TestGNBSeeds` failed once, under seed 47, on a branch of 2c4c6f60. A subscriber was deleted and provisioned again just after a failed Xn handover. Its idle UE kept its address, and could not be reached. The next change of timing hid it. | **Open**, not traced | None |
+| 3180 | [Three IMS calls failed that were dialled 3 s after a Diameter node had died](outside-check-of-the-release.md#runs-with-the-narrower-rules). Kamailio went on asking that node until its watchdog fired, 10 s after the death. | **Open** | `test/outside/run`, by chance |
 | 3188 | [A history can miss a drop under a second fault](what-a-witness-of-a-drop-knows.md#what-is-left) | **Open** | The same, with `-takes 300` |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | Their records are lost. 3181 and 3182 each give such a line, and are fixed. | `TestAHistoryHasADropJustIfItsCallHeardOne` |
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |

@@ -167,6 +167,18 @@ These came after the runs above, from [a second reading](second-reading-of-the-r
 | A drop had to be listed from 1.2 s on, but not in a call's first second, nor for a UE that lost its radio. | It must from 0.5 s on, once the call has been heard, unless both UEs lost their radio. That now holds for IMS callers too, but not for SIPp's callees, which only echo. |
 | A move could be listed 15 s late if either core was severed. | Only if its target was. |
 
+## Runs with the narrower rules
+
+Each took about 635 s, with 98 to 111 faults. None flagged a bill, credit, a text, an address or a bar.
+
+| seed | build | false drops | ways of calls whose drop is missing | other flags |
+|--:|---|--:|--:|---|
+| 21 | 1a09c4aa | 90 of 183 | 16 of 179 | 3060 for one call, and 3180 for three |
+| 22 | The first half of [the fix](what-a-witness-of-a-drop-knows.md) | 6 of 60 | 0 of 68 | 3060 for two calls |
+| 23 | All but 3189 | 1 of 50 | 2 of 64, both of a callee that only echoes | None |
+
+All three still judged such callees.
+
 ## Not judged
 
 - **The main job's load.** About 50 calls and 3,600 packets a second fill no edge. Storms of 25,000, overload and the gap's bounds are the lab's.
