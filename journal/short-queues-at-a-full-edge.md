@@ -61,3 +61,24 @@ Those edges needed half as much processor time again as the Xeon's, and could no
 
 The emergency calls that were not clear lost no frame. In the one that was read, the first uplink came after 305 ms. It had waited in N3's queue, and then for the name of its gateway, whose answer waited in the core's.
 At a full shard the question waits too. Both now take the priority queue. That is one datagram each way for a call, so a disaster does not put its voice ahead of votes. 0.7.0 ignores the bit.
+
+## The proof, on new seeds
+
+Each run had six processors of the Xeon. The edge's scenario was given the shard's fault: its core's leader dies at 7 s, for 8 s. No run lost a session, stranded a UE, broke a promise or billed wrongly, and no bar took over 1.5 s.
+
+| scenario | seeds | settled calls dropped | emergency calls clear, of 10 |
+|---|---|---|---|
+| `starved-edge` with no death, before 3384 | 6411, 6412 | 0; 0 | **9**; 10 |
+| `starved-edge` | 6421 to 6425 | 0; 0; 0; 0; **44** | 10; 10; 10; 10; **9** |
+| `starved-shard` | 6431 to 6434 | 0; 0; 0; **94** | 10 in all |
+| `starved-shard` on the EPYC, before 3384, with af4b8632 | 6401 to 6403 | **400**; 0; **63** | **0**; 10; **7** |
+| The same, with only the edge changed | 6401 to 6403 | 0; 0; 0 | 10; 10; **9** |
+
+The two failures with af4b8632 are of runs whose lab was 193 and 45 ms late.
+
+**Seed 6425 (3385).** The leader died while calls had one leg, and were thinned. About 50 calls sent their frame just before the edge's verdict, 124 ms after the death, and their next 110 ms later, in a turn of 90. That fits the 47 silences of up to 340 ms.
+Once there is a budget, senior calls now have a frame in 40 ms. The emergency call's first frame took 331 ms, just as the sources' cover ended, and was not traced further.
+
+**Seed 6434 (95).** The leader died 170 ms after the budget was proved, with every replica's queue at its limit of 150 ms. Phones took 235 ms to find it dead, and the survivors' queues did the rest. **That is not fixed.** A node's queue stands as the edge's did, and the same halving is the next thing to try.
+
+**A swap, as at the peak.** Two planes exchanged 8,333 UEs each, with 70% of their edges' time taken (seed 6441). No call of 1,666 dropped, the gap's p99.9 was 275 ms, and 85 UEs waited over a second for a page at the end. The old build was not run there.

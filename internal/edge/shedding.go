@@ -18,10 +18,12 @@ import (
 //	a call that is being handed over     within twice the unhalved patience
 //	a call from another UE              the same
 //	a senior call                        within twice the patience, or four times while those are outnumbered
-//	any call                             once in carryEvery, but a junior one only within the unhalved patience while there is a ceiling
+//	any call                             once in carriesEvery, but a junior one only within the unhalved patience while there is a ceiling
 //	any other UE                         once in carryEvery, within the unhalved patience
 const (
 	carryEvery = 100 * time.Millisecond
+	// A frame that goes to a replica which has just died is not repeated. So senior calls have more, once the others are being refused.
+	carrySeniorsEvery = 40 * time.Millisecond
 	// A record of the downlink may turn out to be no frame. The next is then read after nextReadAfter.
 	nextReadAfter  = 15 * time.Millisecond
 	seniorPatience = 2
@@ -72,6 +74,13 @@ func (e *Edge) rankOfDownlink(u *ue) rank {
 	return e.rankOf(u)
 }
 
+func (e *Edge) carriesEvery(r rank) time.Duration {
+	if r == senior && e.budget.calls != 0 {
+		return carrySeniorsEvery
+	}
+	return carryEvery
+}
+
 func (e *Edge) isLate(waited, patience time.Duration) bool {
 	return waited > patience>>e.shedding.haste
 }
@@ -101,7 +110,7 @@ func (b *budget) swamps(waited, patience time.Duration) bool {
 
 // spares reports whether a stale packet is carried all the same. carriedAt is when the UE's last was, in that direction.
 func (e *Edge) spares(u *ue, r rank, carriedAt mono.Time, waited, patience time.Duration) bool {
-	isDue := e.now.Sub(carriedAt) >= carryEvery
+	isDue := e.now.Sub(carriedAt) >= e.carriesEvery(r)
 	if !u.voice.inCall {
 		return waited <= patience && (isDue || u.inHandover())
 	}
@@ -127,7 +136,8 @@ func (e *Edge) sparesUplink(c *connection, d *udp.Datagram, patience time.Durati
 // thinUplink follows a stale packet, whether it was spared or not.
 func (e *Edge) thinUplink(u *ue, teid n2.TEID) {
 	if v := &u.voice; v.inCall && !e.isEmergencyCall(u, v.peer) {
-		e.shutUplink(teid, doorNote{v.spoke.Add(carryEvery), v.peer, e.rankOf(u)})
+		r := e.rankOf(u)
+		e.shutUplink(teid, doorNote{v.spoke.Add(e.carriesEvery(r)), v.peer, r})
 	}
 }
 
@@ -143,9 +153,10 @@ func (e *Edge) sparesDownlink(slot int) (spared bool) {
 		spared = e.now.Sub(max(v.toldAt, v.sparedDown)) >= retellAfter
 		e.shutDownlink(u, doorNote{until: e.now.Add(carryEvery), rank: refused})
 	case v.inCall:
-		r, lastAt := e.rankOfDownlink(u), max(v.listened, v.sparedDown.Add(nextReadAfter-carryEvery))
+		r := e.rankOfDownlink(u)
+		lastAt := max(v.listened, v.sparedDown.Add(nextReadAfter-e.carriesEvery(r)))
 		if spared = e.spares(u, r, lastAt, s.waited, s.patience); !spared {
-			e.shutDownlink(u, doorNote{until: lastAt.Add(carryEvery), rank: r})
+			e.shutDownlink(u, doorNote{until: lastAt.Add(e.carriesEvery(r)), rank: r})
 		}
 	default:
 		spared = e.spares(u, junior, v.sparedDown, s.waited, s.patience)
@@ -159,6 +170,7 @@ func (e *Edge) sparesDownlink(slot int) (spared bool) {
 // thinDownlink follows the delivery of a frame, within the proxy.
 func (e *Edge) thinDownlink(u *ue) {
 	if u.voice.sparedDown == e.now && u.voice.inCall {
-		e.shutDownlink(u, doorNote{until: e.now.Add(carryEvery), rank: e.rankOfDownlink(u)})
+		r := e.rankOfDownlink(u)
+		e.shutDownlink(u, doorNote{until: e.now.Add(e.carriesEvery(r)), rank: r})
 	}
 }

@@ -42,6 +42,10 @@ var sheddingStories = []story{
 		r.requireFrames(young, 16, 24)
 		r.a.behindBy = 5 * patience
 		r.requireFrames(append(old, young...), 16, 24)
+		r.a.SetBudget(r.Now(), 4)
+		r.wait(100 * ms)
+		r.requireFrames(old, 45, 55)
+		r.requireFrames(young, 16, 24)
 		r.a.behindBy = 0
 		r.wait(20 * ms)
 		r.requireFrames(append(old, young...), 98, 102)
