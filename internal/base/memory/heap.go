@@ -36,8 +36,8 @@ const (
 	// A roomy heap always allows roomyBytes, and putOffBytes more than it otherwise would while it is pressed.
 	roomyBytes  = 64 << 20
 	putOffBytes = 160 << 20
-	// backstopPercent is the runtime's own limit, which is never near. A roomy heap may have only 15 MB live when it is pressed.
-	backstopPercent, roomyBackstopPercent = 400, 2000
+	// backstopPercent is the runtime's own limit, which is never near. A roomy heap may have only 4 MB live when it is pressed.
+	backstopPercent, roomyBackstopPercent = 400, 8000
 )
 
 // PrepareHeap makes the heap fit for a packet loop, until ctx ends. Call it once, early.

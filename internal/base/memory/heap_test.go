@@ -33,10 +33,13 @@ func TestABusyHeapHoldsAtMost70MBOfGarbage(t *testing.T) {
 }
 
 func TestARoomyHeapPutsACollectionOffByABoundedAmount(t *testing.T) {
-	for _, live := range []uint64{0, 30 << 20, 1 << 30} {
+	for _, live := range []uint64{0, 4 << 20, 30 << 20, 1 << 30} {
 		calm, pressed := roomy.limit(live, mostShare, false), roomy.limit(live, mostShare, true)
 		if calm < live+roomyBytes || pressed-calm != putOffBytes {
 			t.Errorf("with %d MiB live, it collects at %d MiB, or at %d if pressed", live>>20, calm>>20, pressed>>20)
+		}
+		if backstop := max(live*uint64(100+roomy.backstop), 4<<20*uint64(roomy.backstop)) / 100; backstop < pressed+roomyBytes {
+			t.Errorf("with %d MiB live, the runtime would collect at %d MiB", live>>20, backstop>>20)
 		}
 	}
 }
