@@ -29,8 +29,8 @@ const (
 	lineShare = 8
 	mostOwed  = 512
 	// Most of a move's work comes a round trip after its request, too late for the target to say that it is busy. So the lanes together
-	// have mostUnderWay to one edge, which are enough for 15,000 a second. One that has taken slowMove waits for a home, and is not counted.
-	mostUnderWay = 3072
+	// have mostUnderWay to one edge, which are enough for 20,000 a second. One that has taken slowMove waits for a home, and is not counted.
+	mostUnderWay = 4096
 	slowMove     = 500 * time.Millisecond
 )
 
@@ -150,14 +150,14 @@ func (e *Edge) isOverdue(u *ue) bool {
 		e.proxy.Mesh().Reachable(u.window.to)
 }
 
-// planMove sets when an idle UE's context is to move, no sooner than after wait.
+// planMove sets when an idle UE's context is to move, no sooner than after wait. One that is already late joins the line at once.
 func (e *Edge) planMove(u *ue, wait time.Duration) {
 	e.unplanMove(u)
 	if u.window.to == 0 || u.ending != nil {
 		return
 	}
 	first := max(e.plan.partWay(u.window, idleMovesFrom), e.now.Add(wait))
-	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(e.plan.partWay(u.window, idleMovesUntil).Sub(first), idleRetry)), func() { e.joinLine(u) })
+	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(e.plan.partWay(u.window, idleMovesUntil).Sub(first), wait)), func() { e.joinLine(u) })
 }
 
 // line is the idle UEs whose time to move to one edge has come, oldest first. They go as fast as both edges have room.

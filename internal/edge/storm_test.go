@@ -12,7 +12,7 @@ import (
 
 // Fault 3340. The target takes each request at once, so it never says that it is busy.
 func TestIdleMovesWaitWhileManyAreUnderWay(t *testing.T) {
-	const crowd, most = 3400, 3072
+	const crowd, most = 4300, 4096
 	r := newRigOf(t, rigFile(1, federation.Access{}, federationtest.Other.Core()), nil)
 	r.sleepers(crowd, 7)
 	r.announce(r.a, r.b, 7, 3*second, 100*ms)
