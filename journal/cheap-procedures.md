@@ -36,3 +36,41 @@ So 8 kB needs a stand-in that is smaller than a native phone, or an idle UE that
 ## Types
 
 Registration, authentication, deregistration, session management, SMS and the path switch each have a type. That took 72 of 543 methods off `Edge`. They still embed it, so nothing yet limits what they can reach.
+
+## Fewer copies, and less garbage
+
+**What one procedure causes,** at both edges together, before these changes. It was counted in `BenchmarkProcedures`, whose cores have one replica.
+
+| | a page and its release | an idle move | a handover | a move's floor (guessed) |
+|---|---|---|---|---|
+| Messages between edges; their bytes | 2; 1,584 | 8; 1,625 | 8; 2,455 | 2; about 350 |
+| Phones' states coded; read | 2; 0 | 5; 2 | 4; 2 | 1; 1 |
+| UEs' and connections' records coded | 9 | 6 | 16 | 2 |
+| Records put; their bytes | 14; 3,493 | 22; 4,292 | 30; 7,193 | 2; about 700 |
+| Sealed copies for a keeper | 2 | 1 | 1 | 1 |
+
+A move stages its UE three times: the target's copy when the move is announced, the request, and the last state. Each of its five to seven steps at an edge also puts the UE's whole record again.
+
+| change | garbage of a page; an idle move; a handover, kB | loop, µs: the best of three, in turn |
+|---|---|---|
+| Before | 47.8; 64.2; 81.1 | 89; 80; 129 |
+| A checkpoint waits for the copy that a page's new name has already called for | 35.8; 64.1; 81.2 | 75; 90; 129 |
+| A message is allocated once, a copy is sealed in place, and states are coded and read in one buffer | 31.4; 55.8; 72.0 | 72; 77; 114 |
+
+The worst runs took 113, 102 and 172 µs before, and 91, 98 and 134 after. The garbage includes the benchmark's own, which is about half. The first change also takes a page's stream from 3.5 to 2.7 kB.
+
+**A copy at a standby edge takes 2.4 kB, and not 3.4,** since its bytes are now only in its record. A connected UE still takes 7.8 kB of heap and 2.4 kB of records. Trimming its four largest structs to the next size class would save 0.5 kB, and was not done.
+
+**Collections wait while calls are handed over,** for up to 160 MB more garbage. The first try still collected twice in 0.5 s: a target's heap is small when its storm begins, and the runtime's own limit of 400% came first.
+
+All of that and [the quick storm's changes](a-quick-storm.md), in turn with 6db82bd0 in `standard-storm` on 32 processors:
+
+| seed | edges' processor time, s | gap: median; p99.9, ms | calls dropped | time that the host withheld, s |
+|---|---|---|---|---|
+| 9202 | 96.5, then 85.5 | 22.9; 54.5, then 21.1; 52.1 | 0, then 0 | 1 and 0 |
+| 9204 | 92, then 102 | 11,092; 29,319, then 80; 260 | 2,625, then 2 | 1,691 and 678 |
+| 9206 | 110, then 106 | 41; 118, then 38; 163 | 104, then 0 | 299 and 232 |
+
+Only the first pair ran on a quiet host. Its nodes also took 7% less, so part of the edges' 11% may be chance. The edges' peak memory was the same. **So collections were not what sets the p99.9,** or not alone. [The protocol's own waits](what-the-gap-waits-for.md#what-stands-in-the-way) remain.
+
+**Not built.** An idle UE could be frozen with its request, which would save one staging and two messages of eight. That changes the protocol, for perhaps a fifth of the move. Our own NAS cryptography would remove about a tenth of an edge's garbage, and stays a patch.

@@ -47,6 +47,8 @@ In `BenchmarkCalls` with 2,500 calls on one thread, a call-second takes 148 µs 
 
 ## What still fails
 
+[A later trace](a-quick-storm.md) found that `quick-storm` mostly waited for the link between its edges.
+
 The loop's own time in `quick-storm`, in per cent, from one run:
 
 | | waits | reads the core | reads N3 | carries | signals | commits |
