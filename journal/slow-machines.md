@@ -30,10 +30,20 @@ Three things changed:
 
 - A way with a slow machine at either end gives admission no measure.
 - Its overflow is no warning for other ways, which would shed their second legs.
-- Frames leave a slow replica once they wait there for 40 ms or it sheds, if a plainly sounder sibling carries all first legs.
+- Frames leave a slow replica if a plainly sounder sibling carries all first legs. That gives the sibling half as much again. So they go only once they wait for 40 ms, or the replica sheds, or it has under two thirds of the sibling's time.
+
+**Two slow replicas of the plane** needed a fourth, since phones are on no mesh. A replica that should be left says so in its beacons, by a value of `Busy` that was unused. Phones keep off it while another is up. If only one is sound, they give it both legs: second legs kept the slow cards full.
+With cards at 1.2 times, one seed of ten passed before, and all ten do now. At 1.8 times none of six did, and seven of ten do (3261). In the seed that was traced, frames had all but left the two, and the shard still lost its leases. The likely reason is that beacons and probes alone overflowed those cards.
 
 **What failed.** The first design left at most one replica of a shard, so that two legs remained. With two slow ones the other took all calls and lagged in turn, and only 20 to 29 calls of 60 were clear. Now both are left, and the sound one carries both legs.
-Leaving by the percentage alone was not kept: it gives the siblings half as much again, for a replica whose frames may be in time.
+The rule of two thirds was left out at first, as needless. Real processes showed otherwise: a stopped process has no queue on its links, since the kernel stamps its datagrams on time.
+With 300 calls, two replicas of the target and two of the anchor lost 60% in pieces of 40 to 140 ms. They measured that as 50 to 60.
+
+| one run each | gap's median, ms | p99.9 | UEs stranded |
+|---|---|---|---|
+| Before | 107 | 128 | 58 |
+| Without that rule | 113 | 142 | 76 |
+| With it | 21 | 43 | 0 |
 
 **What is left.** In the first half second, a few frames come up to 500 ms late, behind later ones. A link that really is thin is left to the throttle if the machines at its ends are slow.
 

@@ -99,7 +99,7 @@ func (p *phone) tendLegs() bool {
 	a := p.monitor.shard(p.node.Shard())
 	up := p.usable(a)
 	call := p.voiceFlows(p.now)
-	narrow := call && p.keepsToOneReplica(a)
+	narrow := call && (p.keepsToOneReplica(a) || a.isOnlySound(up))
 	wanted := p.wantedLegs(a, up, narrow)
 	first, second := p.replicas.Of(0), p.replicas.Of(1)
 	if !up.Has(first) || !up.Has(second) {

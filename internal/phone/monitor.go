@@ -2,6 +2,7 @@ package phone
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"baton/internal/base/mono"
@@ -61,9 +62,9 @@ type shardView struct {
 	// trip is the least round trip of the last second or two, since an answer that met a storm's queue must not slow every call's escape.
 	trip, latestTrip time.Duration
 	timedSince       mono.Time
-	clearAt, thinAt  mono.Time // see timeQueue
-	down             session.ReplicaSet
-	replicas         []replicaView // by replica
+	clearAt, thinAt  mono.Time          // see timeQueue
+	down, slow       session.ReplicaSet // the second by their own word
+	replicas         []replicaView      // by replica
 }
 
 // replicaView is what has been heard of one replica.
@@ -114,7 +115,7 @@ func (mon *monitor) listen(now mono.Time, shard session.ShardID, needed bool) {
 		return
 	}
 	if !a.listened(now) {
-		a.listeningSince, a.down = now, 0
+		a.listeningSince, a.down, a.slow = now, 0, 0
 	} else if now.Sub(a.listenedAt) < listenEvery {
 		return
 	}
@@ -167,6 +168,9 @@ func (mon *monitor) takeBeacon(now mono.Time, from session.NodeID, m *radio.Beac
 	sentBy := now.Add(-mon.waited - a.trip) // it has had what was sent by then
 	unheardFrom, unheardUntil := max(sentBy.Add(-m.Quiet), s.spokenSince, mon.leftSince), min(sentBy, s.spokenAt, cmp.Or(mon.leftUntil, now))
 	s.Beacon, s.deaf = *m, unheardUntil.Sub(unheardFrom) >= beaconPatience
+	if a.slow &^= 1 << from.Replica(); m.Slow {
+		a.slow |= 1 << from.Replica()
+	}
 	s.reroutedAt = now.Add(-m.Rerouted)
 	mon.hear(now, from, now.Add(-m.Quiet))
 	switch {
@@ -279,13 +283,18 @@ func (a *shardView) dueSince() mono.Time { return a.listeningSince.Add(2 * a.rou
 
 func (a *shardView) roundTrip() time.Duration { return cmp.Or(a.trip, untimedTrip) }
 
-// up returns the replicas that are not known to be down.
+// up returns the replicas that are not known to be down. It leaves out the slow ones while there is another.
 func (a *shardView) up(now mono.Time) session.ReplicaSet {
 	all := session.ReplicaSet(1<<len(a.replicas) - 1)
 	if !a.listened(now) {
 		return all
 	}
-	return all &^ a.down
+	return cmp.Or(all&^a.down&^a.slow, all&^a.down)
+}
+
+// isOnlySound reports whether one replica is up, and the others are slow. Second legs would keep their queues, which the shard's log is in too.
+func (a *shardView) isOnlySound(up session.ReplicaSet) bool {
+	return a.slow != 0 && up&a.slow == 0 && bits.OnesCount8(uint8(up)) == 1
 }
 
 // says reports whether the latest beacon of some replica that is up says so.

@@ -111,6 +111,7 @@ type Mesh struct {
 	level            uint8 // of overload
 	full             bool
 	steal            mono.Steal
+	leftAsSlow       bool // see ShouldBeLeft
 	ready            bool
 	announced        bool      // the readiness that peers are being told
 	unsureUntil      mono.Time // see longStall

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
@@ -26,31 +28,52 @@ func (m *Mesh) Steal(id session.NodeID) mono.Steal {
 // endsAreSlow reports whether this machine or the peer's is slow enough to explain a queue between them.
 func (m *Mesh) endsAreSlow(p *peer) bool { return max(m.steal, p.room.steal) >= mono.MuchSteal }
 
-// isLeftAsSlow reports whether frames are better off at a replica's siblings, for the time that it loses. That adds to their load,
-// so it waits until frames suffer there. They come back when it is no longer the slower, or no sounder sibling has room.
+// isLeftAsSlow reports whether frames are better off at a replica's siblings, for the time that it loses.
 func (m *Mesh) isLeftAsSlow(p *peer) bool {
-	steal, s := p.room.steal, p.shard
-	suffers := p.table.primary.delay.queued() >= longQueue || p.room.level > 0
-	if !steal.StillAbove(0) || !p.leftAsSlow && !suffers || m.chart.topology.Stateless(p.id) {
+	return m.yieldsToSibling(p.id, p.leftAsSlow, p.table.primary.delay.queued() >= longQueue || p.room.level > 0)
+}
+
+// ShouldBeLeft is isLeftAsSlow for this node itself. Phones are on no mesh, and learn it from the beacons.
+func (m *Mesh) ShouldBeLeft(now mono.Time) bool {
+	waits := func(p *peer) bool {
+		return now < p.busyUntil && p.room.steal < mono.MuchSteal && p.table.primary.delay.queued() >= longQueue
+	}
+	suffers := m.steal >= mono.MuchSteal && (m.level > 0 || slices.ContainsFunc(m.peers, waits))
+	m.leftAsSlow = m.yieldsToSibling(m.self, m.leftAsSlow, suffers)
+	return m.leftAsSlow
+}
+
+// yieldsToSibling reports whether calls should leave a replica for a plainly sounder one that has room. Leaving gives that one half
+// as much again. So it waits until frames suffer, or the replica has under two thirds of the other's time. Once calls have left it takes less.
+func (m *Mesh) yieldsToSibling(id session.NodeID, left, suffers bool) bool {
+	steal := m.Steal(id)
+	if !steal.StillAbove(0) || m.chart.topology.Stateless(id) {
 		return false
 	}
-	for i := range s.replicas {
-		id := s.id.Node(i)
-		sounder := steal.FarAbove(m.Steal(id)) || p.leftAsSlow && steal.StillAbove(m.Steal(id))
-		if sounder && m.Usable(0, id) && m.carriesFirstLegs(id) {
+	for replica := range m.chart.topology.Replicas(id.Shard()) {
+		sibling := id.Shard().Node(replica)
+		theirs := m.Steal(sibling)
+		gains := suffers || 3*(100-int(steal)) < 2*(100-int(theirs))
+		if (gains && steal.FarAbove(theirs) || left && steal.StillAbove(theirs)) && m.carriesFirstLegs(sibling) {
 			return true
 		}
 	}
 	return false
 }
 
-// carriesFirstLegs reports whether a usable node takes every call's first leg, and in time.
+// carriesFirstLegs reports whether a node takes every call's first leg, and in time. A slow node cannot judge the time: all its ways have its own queue.
 func (m *Mesh) carriesFirstLegs(id session.NodeID) bool {
 	if id == m.self {
-		return m.level <= session.FirstLegs
+		return m.ready && m.level <= session.FirstLegs
 	}
 	p := m.peer(id)
-	return p.room.level <= session.FirstLegs && p.table.primary.delay.queued() < tooLate
+	if p == nil || !p.ready || p.room.level > session.FirstLegs {
+		return false
+	}
+	if m.steal >= mono.MuchSteal {
+		return p.up
+	}
+	return m.Usable(0, id) && p.table.primary.delay.queued() < tooLate
 }
 
 // judgeLag notes whether a replica that is ready lags.

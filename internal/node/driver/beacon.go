@@ -38,6 +38,7 @@ func (l *PacketLoop) writeBeacon(m *radio.Beacon) {
 	if word := l.control.word.Load(); word != nil && l.now.Sub(word.at) < homesLast {
 		m.LostHomes = word.lostHomes
 	}
+	m.Slow = l.mesh.ShouldBeLeft(l.now)
 	var answering int
 	for _, anchor := range grounds {
 		for replica := range l.path.Topology().Replicas(anchor) {

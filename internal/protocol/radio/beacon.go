@@ -28,6 +28,8 @@ const (
 	MaxLostInWelcome = 8
 
 	listenPadding = 86
+	// slowBusy is Beacon.Slow, in place of Beacon.Busy. A phone of 0.7.0 takes it for a replica with no room.
+	slowBusy = 127
 	// lastBit is Beacon.Last, in the byte of Beacon.Busy.
 	lastBit = 0x80
 )
@@ -43,6 +45,7 @@ type Beacon struct {
 	GroundTrip  time.Duration     // the longest round trip to an anchor
 	Rerouted    time.Duration     // since a replica of an anchor last stopped answering it
 	Busy        uint8             // the share of its capacity that it uses, in percent; 100 while one of its anchors sheds
+	Slow        bool              // calls suffer from its machine, and a sibling's is plainly sounder. It then has no room.
 	LostHomes   []session.ShardID // whose grants it could not offer now
 	LostAnchors []session.ShardID // that do not answer it
 	Last        bool              // the subscription has ended. Only one that is Optional does.
@@ -58,12 +61,18 @@ func (m *Beacon) Code(c *wire.Codec) {
 	wire.Int(c, &m.GroundTrip)
 	wire.Int(c, &m.Rerouted)
 	busy := m.Busy
+	if m.Slow {
+		busy = slowBusy
+	}
 	if m.Last {
 		busy |= lastBit
 	}
 	wire.Int(c, &busy)
 	if c.Reading() {
 		m.Busy, m.Last = busy&^lastBit, busy&lastBit != 0
+		if m.Slow = m.Busy == slowBusy; m.Slow {
+			m.Busy = 100
+		}
 	}
 	wire.Ints(c, &m.LostHomes)
 	wire.Ints(c, &m.LostAnchors)

@@ -26,9 +26,13 @@ func (s scene) rob(n *node, share float64) (stop func()) {
 // Bug 3003. A slow machine's card has no room even for its first legs, so it has a queue, which drains if calls are thinned.
 func TestSlowMachinesEndAndRefuseNoCallInAStorm(t *testing.T) {
 	const calls = 18
-	for name, c := range map[string]struct{ anchors, servers []int }{
-		"two anchor replicas":         {anchors: []int{0, 1}},
-		"an anchor's and the plane's": {anchors: []int{0}, servers: []int{1}},
+	for name, c := range map[string]struct {
+		anchors, servers []int
+		times            float64 // what a slow card is sent, over what it could pass with all its time
+	}{
+		"two anchor replicas":         {anchors: []int{0, 1}, times: 1.8},
+		"an anchor's and the plane's": {anchors: []int{0}, servers: []int{1}, times: 1.8},
+		"two of the plane's":          {servers: []int{0, 1}, times: 1.2}, // with much more, its beacons alone overflow it
 	} {
 		l := fourPlanes()
 		l.weight = 50
@@ -50,7 +54,7 @@ func TestSlowMachinesEndAndRefuseNoCallInAStorm(t *testing.T) {
 			}
 			s.run(2 * second)
 			for _, n := range slow {
-				s.overload(&n.host.card, 1.8)
+				s.overload(&n.host.card, c.times)
 			}
 			s.moveAll(arriving, 6*second, lastPlane)
 			s.run(6 * second)
