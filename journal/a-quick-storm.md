@@ -12,6 +12,8 @@
 
 Two smaller waits were left. A UE that fell idle after its time to move was put off by up to 500 ms more, and now joins the line at once. And a turn reads 96 of another edge's messages, whatever they cost. Many are forwarded frames, and a target had 4,000 waiting for 85 ms. [Counting them by their cost](paths/inbox-by-cost.patch) left 5,500 waiting for 74 ms, and was not kept. The runs of seeds 9003, 9004 and 92xx below had that patch.
 
+Its first version let a turn read 384 of anything, and two tests failed. One bounds a turn's messages. The other, `TestAPacketIsBilledOnceThoughACancelFollowsTheLastState`, starves its target with 200, which no longer starved it. That target then read the cancel before the UE came, and one packet was billed that the UE never heard. It probably went to the old gNB after the UE had left. That was not traced.
+
 ## What each change gained
 
 One traced run of each step, on 12 processors beside other load. Each row adds to those above it. The seeds differ, and runs of one build differ widely, so only the trace says which fault a run has met.
