@@ -38,7 +38,24 @@ With 25,000 calls on 32 EPYC processors, the edge fell behind at once, and used 
 | A mirror notes how much of a late turn has left (3300). It had written the rest of that turn's list again for each piece. | As 14,000 calls began, that had been 0.2 s of the mirror's 0.8, and it grows with the square of the calls. |
 | A sender's first line is fetched, which Go reads to see that the pointer is not nil. An Ack needs no allocation. | 138 to 135 µs, which is noise. That one load had been 4% of the loop, and the stall moved on. |
 
-RESULTS
+All of those together, against the same commit without them. Each pair ran in turn, once, with the scenario `standard-disaster` at that size:
+
+| | without | with |
+|---|---|---|
+| On 32 EPYC processors, with PGO: 10,000 UEs, through the storm | 9,803 calls dropped, 3.7 million frames lost, and a median gap of 442 ms | 7,301 dropped, 0.28 million lost, and 140 ms |
+| 15,000 that only dial and talk | 14,827 dropped, and 6.7 million frames carried | 14,824 dropped, and 16.1 million carried |
+| 25,000 likewise | All dropped | No report in 100 s, with two thirds more processor time |
+| On twelve processors: 14,000 likewise, with fewer shards | 13,566 dropped | 13,840 dropped |
+
+**So 2601 stays open.** The edge carries more, and still falls behind when all its calls begin within a second, or move within three.
+
+Two earlier runs on those twelve processors, with the changes down to the sharing of steps, carried 7,920 and 13,860 calls and lost no frame. In the second the loop was 69% busy, the gate 32%, and a call-second cost the pair 153 µs. That size is therefore at the brink, and the result depends on the dialling. A third carried 9,900 until their storm, and then dropped 9,176, where 1a09c4aa never had more than 4,009 up. The machine was too small for it.
+
+What is next, by those profiles:
+
+- **The loop's thread still does about a third of the lanes' work,** where its share is an eighth. That suggests helpers which wake late. It was not traced.
+- **A late turn leaves in many pieces,** each with its own system calls and a word to the mirror. As 14,000 calls began, the gate was twice as busy as afterwards, and its member once went on alone.
+- **A call's first frames** cost several times its later ones, and 25,000 begin at once.
 
 ## What lost
 

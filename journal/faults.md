@@ -1054,7 +1054,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2732 | [The lab took a frame that a target gNB had taken for undelivered](a-slow-edge-and-the-last-packets.md#bills) | Fixed | `TestAStrayIsDeliveredOnceItsTargetOrItsUEHasIt` |
 | 2505 | A UE's unlogged move was missing from its history if its edge then restarted: the checkpoint is from before the core's answer | Fixed: the books say so | Seed 114 of `TestEveryMoveIsInItsHistory` |
 | 2684 | On a host that stalled, the lab said that 21 UEs had been served under epoch 0. By the code, it took the packets of a member that woke, but not its note of their stamp. | Fixed; that the run took this way is inferred | `TestTheStampOfAMemberThatWakesCountsUnlessALaterOneIsKnown` |
-| 2601 | [Lanes carry neither a quick storm nor a footprint of calls](lanes.md#what-still-fails) | **Open** | `quick-storm`, `standard-disaster` |
+| 2601 | [Lanes carry neither a quick storm](lanes.md#what-still-fails) nor [a footprint of calls](a-frames-steps.md#one-edge-many-calls) | **Open** | `quick-storm`, `standard-disaster` |
 | 3300 | [A mirror wrote a late turn's list again for each piece, and so fell further behind](a-frames-steps.md#one-edge-many-calls) | Fixed | `TestAMirrorWritesLittleForEachPieceOfALateTurn` |
 | 3301 | [A few of a new edge's first UEs registered 15 s late](open-faults.md#seen-and-not-traced) | **Not traced** | None |
 | 3340 | [Nothing bounded the idle moves under way, and a burst of them ended a target's calls](a-quick-storm.md) | Fixed | `TestIdleMovesWaitWhileManyAreUnderWay` |
