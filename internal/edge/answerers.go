@@ -12,10 +12,10 @@ import (
 // The list of names.go has those gNBs too, and outlasts the machine's restart.
 //
 //	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8), whether by Echo(1),
-//	the requests that have been made(8)
+//	the requests that have been made(8), the rounds that are in doubt(8)
 type answerers struct{ *records.Store }
 
-const answererBytes = 25
+const answererBytes = 33
 
 // entryFor returns the start of the record that a gNB would have now. It is never zero.
 func entryFor(g *gnb) uint64 {
@@ -41,6 +41,9 @@ func (a answerers) put(g *gnb, entry uint64) {
 		record[16] = 1
 	}
 	binary.BigEndian.PutUint64(record[17:], g.path.numbered+g.path.Asked)
+	if p := &g.path; p.down && p.owes() || p.Settled < p.doubted {
+		binary.BigEndian.PutUint64(record[25:], p.Asked+1-p.Settled)
+	}
 	a.Put(records.Answerer, uint64(g.ID), record[:])
 }
 
@@ -50,16 +53,17 @@ func (a answerers) has(g *gnb) bool { return a.entryOf(g) == entryFor(g) }
 func (a answerers) note(g *gnb)   { a.put(g, entryFor(g)) }
 func (a answerers) forget(g *gnb) { a.Delete(records.Answerer, uint64(g.ID)) }
 
-// noteRounds follows the end of a round, and its settling.
+// noteRounds follows the end of a round, its settling, and a change of its path.
 func (a answerers) noteRounds(g *gnb) {
 	if entry := a.entryOf(g); entry != 0 {
 		a.put(g, entry)
 	}
 }
 
-// recall tells a new process's gNB what its record says.
-func (a answerers) recall(g *gnb) {
+// recall tells a new process's gNB what its record says. It returns how many rounds were in doubt.
+func (a answerers) recall(g *gnb) (doubted uint64) {
 	p, record := &g.path, a.recordOf(g)
 	p.Answers, p.echoes = a.entryOf(g) != 0, record[16] != 0
 	p.Before, p.numbered = binary.BigEndian.Uint64(record[8:]), binary.BigEndian.Uint64(record[17:])
+	return binary.BigEndian.Uint64(record[25:])
 }

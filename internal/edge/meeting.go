@@ -111,7 +111,7 @@ func (e *Edge) useFrontsPath(g *gnb) {
 type rounds struct {
 	answers, down                          bool
 	before, asked, settled, usedIn, latest uint64
-	numbered                               uint64
+	numbered, doubted                      uint64
 }
 
 // sharePaths tells the front of the lanes' packets, which have been sent by now, and then the lanes of its rounds.
@@ -133,7 +133,7 @@ func (s *Lanes) sharePaths() {
 			s.front.endRoundNow(led)
 		}
 		p := &led.path
-		if is := (rounds{p.Answers, p.down, p.Before, p.Asked, p.Settled, p.usedIn, p.latest, p.numbered}); is != led.shared {
+		if is := (rounds{p.Answers, p.down, p.Before, p.Asked, p.Settled, p.usedIn, p.latest, p.numbered, p.doubted}); is != led.shared {
 			led.shared = is
 			for _, l := range s.lanes {
 				s.followPath(l, l.gnbs[i], is)
@@ -147,7 +147,7 @@ func (s *Lanes) followPath(l *lane, g *gnb, led rounds) {
 	p := &g.path
 	settles := p.Settled != led.settled
 	p.Answers, p.Before, p.Asked, p.Settled, p.usedIn, p.latest = led.answers, led.before, led.asked, led.settled, led.usedIn, led.latest
-	p.numbered = led.numbered
+	p.numbered, p.doubted = led.numbered, led.doubted
 	if settles && (l.proxy.HasPhones() || len(p.former)+len(p.orphans.owners) > 0) {
 		s.rouse(l).forgetSettledTunnels(p)
 	}

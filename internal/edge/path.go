@@ -57,6 +57,7 @@ type path struct {
 	latest       uint64        // the latest whose request was answered at all
 	overflowIn   uint64        // the latest whose answer the edge's own socket may have dropped
 	numbered     uint64        // how many requests earlier processes had made, whose answers may still come
+	doubted      uint64        // the last round of theirs that it has taken over, or zero
 	early        []earlyAnswer // those beyond answeredIn, by round
 	former       []formerTunnel
 	orphans      orphans
@@ -153,14 +154,29 @@ func (e *Edge) endRoundNow(g *gnb) {
 	}
 }
 
-// reopenPath is a phone.Reopen. The answers that the last process waited for are lost, so those packets count as sent just now.
-func (e *Edge) reopenPath(id uint32, round uint64) *proxy.Path {
+// reopenPath is a phone.Reopen. The last process may have read the answers that it waited for, so those packets count as sent just now.
+// If its path was down they keep their rounds, and only those answers can prove them.
+func (e *Edge) reopenPath(id uint32, earlier uint64) (_ *proxy.Path, round uint64) {
 	g := e.findGNB(n2.GNBID(id))
-	if g == nil || !g.path.Answers || round <= g.path.Before {
-		return nil
+	if g == nil || !g.path.Answers || earlier <= g.path.Before {
+		return nil, 0
 	}
-	e.usePath(g)
-	return &g.path.Path
+	p := &g.path
+	if round = earlier - p.Before; round > p.doubted {
+		e.usePath(g)
+		return &p.Path, p.Asked + 1
+	}
+	if round <= p.Settled {
+		return nil, 0
+	}
+	return &p.Path, round
+}
+
+// resumeDoubt goes on with a path that was down, and with the requests that it had yet to answer.
+func (e *Edge) resumeDoubt(g *gnb, unanswered uint64) {
+	p := &g.path
+	p.numbered, p.Asked, p.usedIn, p.doubted = p.numbered-unanswered, unanswered, unanswered+1, unanswered+1
+	e.doubtPath(g)
 }
 
 func (e *Edge) watchPath(g *gnb) {
@@ -347,6 +363,12 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 	p := &g.path
 	if p.owes() && round > p.Settled {
 		e.counters[WriteOffs]++
+		if p.Settled < p.doubted { // or a UE that is restored later would take its packets for proven
+			e.restoreAll()
+			for _, l := range e.ledLanes() {
+				e.whole.rouse(l).restoreAll()
+			}
+		}
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 		e.writeOffInLanes(g, round)
 	}
@@ -408,11 +430,11 @@ func (e *Edge) doubtPath(g *gnb) {
 }
 
 func (e *Edge) setPath(g *gnb, down bool) {
-	e.proxy.DoubtPath(e.now, &g.path.Path, down)
 	if g.path.down == down {
 		return
 	}
-	g.path.down = down
+	g.path.down, g.path.InDoubt = down, down
+	e.answerers.noteRounds(g)
 	if down {
 		e.counters[PathsLost]++
 	}

@@ -390,3 +390,38 @@ func TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3103. One UE is restored at once, and the other only when its packets have been decided.
+func TestASilentGNBCanStillProveItsPacketsToASuccessor(t *testing.T) {
+	for name, c := range map[string]struct {
+		isCut     bool
+		takeovers int
+	}{"it had stalled": {takeovers: 1}, "twice": {takeovers: 2}, "N3 was cut": {true, 1}, "and twice": {true, 2}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			caller, other := r.served(r.a1), r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+			hangUp := r.call(caller)
+			r.download(other, 4*second)
+			r.wait(25 * ms)
+			hangUp()
+			r.wait(100 * ms)
+			if r.a1.dead = c.isCut; !c.isCut {
+				r.a1.wakesAt = r.Now().Add(second)
+			}
+			r.trickle(caller, 200*ms)
+			r.trickle(other, 200*ms)
+			r.wait(500 * ms)
+			r.require(r.a.count(edge.PathsLost) == 1, "the path is not down")
+			for range c.takeovers {
+				r.a.takeOver(ms)
+				r.a.Yield(true)
+				r.wait(10 * ms)
+			}
+			r.a1.dead = false
+			r.wait(second)
+			r.a.Yield(false)
+			r.require(r.download(other, second) == 100, "the path is not up")
+			r.requireExactBills()
+		})
+	}
+}

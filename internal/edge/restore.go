@@ -113,8 +113,11 @@ func (e *Edge) restoreGNBs() {
 		e.disinherit(n2.GNBID(id))
 	}
 	for _, g := range e.gnbs {
-		if !e.isLane() {
-			e.answerers.recall(g)
+		if e.isLane() {
+			continue
+		}
+		if doubted := e.answerers.recall(g); doubted > 0 {
+			e.resumeDoubt(g, doubted-1)
 		}
 	}
 	for _, id := range e.records().IDs(records.Association) {

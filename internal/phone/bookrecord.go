@@ -90,7 +90,7 @@ func (c *changedBooks) take(keep KeepBooks) {
 		p.endInterval().relayed.booksDirty = false
 		if keep != nil && p.state != off {
 			p.beginInterval()
-			c.buffer = p.appendWithout(rise.inDoubt, c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
+			c.buffer = p.appendWithout(rise.unrecorded, c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
 			keep(p.index, c.buffer, p.inInterval)
 		}
 	}
@@ -166,7 +166,7 @@ func (w words) withSource(s *source) words {
 func (p *phone) appendRises(w words) words {
 	var last rise
 	for _, r := range p.relayed.unproven.rises {
-		if r.proven() || r.inDoubt() || r.path == p.relayed.unproven.source {
+		if r.proven() || r.unrecorded() || r.path == p.relayed.unproven.source {
 			continue
 		}
 		if rounds := r.round - last.round; r.count == last.count && r.path == last.path && rounds <= math.MaxUint16 && r.bytes <= math.MaxUint32 {

@@ -108,7 +108,7 @@ func (p *phone) stepCheckpoint() {
 // Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
 func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 	p := b.phone(i)
-	return p.appendWithout(rise.inDoubt, buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
+	return p.appendWithout(rise.unrecorded, buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
 }
 
 // ProvenCheckpoint is Checkpoint for another edge. It is valid until the next state is taken.

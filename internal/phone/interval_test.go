@@ -113,11 +113,11 @@ func (c *caller) left(t *testing.T) figures {
 	if !sound {
 		t.Fatal("its books are malformed")
 	}
-	k.replay(c.steps, func(_ uint32, round uint64) *Path {
+	k.replay(c.steps, func(_ uint32, round uint64) (*Path, uint64) {
 		if round <= c.path.Before+c.path.Settled {
-			return nil
+			return nil, 0
 		}
-		return &c.path
+		return &c.path, c.path.Asked + 1
 	})
 	f := figures{Spent: k.spent, Counts: map[session.Count]uint64{}, Unproven: map[session.Count]uint64{}, Accounts: k.flowAccounts}
 	for _, n := range k.counts {

@@ -9,8 +9,8 @@ import (
 )
 
 // A successor takes back what its predecessor had counted and not sent. Of one piece of a turn a mirror cannot know that, until the
-// member that it has replaced says so. Those bytes are meanwhile unproven on a path of their own, which is in doubt. So no record and no
-// report has them, and they are lost unless that word comes. spec/lastpiece.pml is the model.
+// member that it has replaced says so. Those bytes are meanwhile unproven on a path of their own, which is in doubt. No record and no
+// report has them, so they are lost unless that word comes. spec/lastpiece.pml is the model.
 
 // Undelivered is a packet that a relayed phone has counted, and its edge is not known to have sent.
 type Undelivered struct {
@@ -49,7 +49,7 @@ func (p *phone) takeBack(n *count, packet Undelivered) {
 		return
 	}
 	if u.lastPiece == nil {
-		u.lastPiece = &Path{InDoubt: true}
+		u.lastPiece = &Path{InDoubt: true, unrecorded: true}
 	}
 	u.rises = append(u.rises, rise{n, u.lastPiece, 1, packet.Bytes})
 }
@@ -67,13 +67,18 @@ func (p *phone) settleLastPiece(reopen Reopen) {
 	if u.lastPiece = nil; piece == nil {
 		return
 	}
-	if reopen == nil || u.path == nil || reopen(u.path.GNB, math.MaxUint64) != u.path {
+	var path *Path
+	var round uint64
+	if reopen != nil && u.path != nil {
+		path, round = reopen(u.path.GNB, math.MaxUint64)
+	}
+	if path == nil {
 		p.writeOff(func(r rise) bool { return r.path == piece })
 		return
 	}
 	for i := range u.rises {
 		if r := &u.rises[i]; r.path == piece {
-			r.path, r.round = u.path, u.path.Asked+1
+			r.path, r.round = path, round
 		}
 	}
 	p.outdate()

@@ -112,8 +112,10 @@ func (k *bookRecord) replay(steps []Step, reopen Reopen) {
 // unsettled returns the steps that follow the last one whose round was settled. Nearly all were.
 func (m *intervalMark) unsettled(steps []Step, reopen Reopen) []Step {
 	for i, s := range slices.Backward(steps) {
-		if round := s.part(roundShift); round != 0 && reopen(m.gnb, m.round+uint64(round)) == nil {
-			return steps[i+1:]
+		if round := s.part(roundShift); round != 0 {
+			if path, _ := reopen(m.gnb, m.round+uint64(round)); path == nil {
+				return steps[i+1:]
+			}
 		}
 	}
 	return steps

@@ -11,7 +11,7 @@ import (
 // A relayed phone counts a packet when its edge sends it on N3, but the gNB may have died by then. So the bytes are unproven until
 // that gNB has answered an Echo Request that followed them. No core and no sender is told of unproven bytes, which lets the phone
 // take them off its counts again. Snapshots and standby checkpoints leave them out, since their reader may never learn their fate.
-// The books list them for the edge's next process, unless their path is in doubt. A last state lists them for the target: see verdict.go.
+// The books list them for the edge's next process. A last state lists them for the target: see verdict.go.
 
 // Path is how far one gNB has shown itself alive. The edge changes it, and that gNB's phones read it.
 type Path struct {
@@ -25,8 +25,10 @@ type Path struct {
 	Asked uint64
 	// Settled is the latest round that has been answered or written off.
 	Settled uint64
-	// InDoubt says that the later rounds are most likely lost. Change it only by Beam.DoubtPath.
+	// InDoubt says that the later rounds are most likely lost.
 	InDoubt bool
+	// unrecorded keeps its bytes out of the records: see lastpiece.go.
+	unrecorded bool
 }
 
 // unproven is a relayed phone's bytes whose rounds may not have been answered.
@@ -58,19 +60,7 @@ func (r rise) open() bool { return !r.proven() }
 
 func (r rise) inDoubt() bool { return r.path.InDoubt && !r.proven() }
 
-// DoubtPath sets a path's InDoubt, and has the records written anew that this changes.
-func (b *Beam) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
-	if path.InDoubt == inDoubt {
-		return
-	}
-	path.InDoubt = inDoubt
-	b.advance(now)
-	for _, p := range b.phones {
-		if p.endInterval(); p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, func(r rise) bool { return r.path == path }) {
-			p.outdate()
-		}
-	}
-}
+func (r rise) unrecorded() bool { return r.path.unrecorded }
 
 // appendWithout has a relayed phone's state or books appended as they would be without some rises.
 func (p *phone) appendWithout(omitted func(rise) bool, buf []byte, appendTo func([]byte) []byte) []byte {
@@ -133,17 +123,16 @@ func (b *Beam) AwaitsProof(now mono.Time, i Index) bool {
 	return p.hasUnproven()
 }
 
-// inheritUnproven makes the bytes that the last process had not proven part of their path's present round.
+// inheritUnproven makes the bytes that the last process had not proven unproven in this one.
 func (p *phone) inheritUnproven(marks []riseMark, reopen Reopen) {
 	for _, m := range marks {
 		n := p.countWith(m.Count)
 		if n == nil {
 			continue
 		}
-		path := reopen(m.gnb, m.round)
-		if path != nil {
+		if path, round := reopen(m.gnb, m.round); path != nil {
 			u := &p.relayed.unproven
-			u.rises = append(u.rises, rise{n, path, path.Asked + 1, m.Bytes})
+			u.rises = append(u.rises, rise{n, path, round, m.Bytes})
 		}
 	}
 }
@@ -157,8 +146,9 @@ func (p *phone) countWith(bytes session.Count) *count {
 	return p.usage.counts[at]
 }
 
-// Reopen returns the path of a gNB, and sees to it that a request follows. It returns nil if an earlier process had settled that round.
-type Reopen func(gnb uint32, round uint64) *Path
+// Reopen returns the path of a gNB, and the round there that stands for an earlier process's. It sees to it that a request follows.
+// It returns nil if that round has been settled.
+type Reopen func(gnb uint32, earlier uint64) (_ *Path, round uint64)
 
 // unprovenOf returns how many of a count's bytes are unproven.
 func (p *phone) unprovenOf(n *count) (bytes uint64) {

@@ -216,9 +216,6 @@ func (p *phone) appendVerdicts(w words) words {
 		if r.proven() {
 			m.round = 0
 		}
-		if r.inDoubt() {
-			m.lost = r.bytes
-		}
 		kind, name := uint64(lentEntry), r.named()
 		if m.borrowed {
 			kind = lentOnEntry
@@ -253,8 +250,8 @@ func (p *phone) inheritLent(marks []lentMark, reopen Reopen) {
 		}
 		if m.borrowed && u.source != nil {
 			r.path, r.round = u.source, m.round
-		} else if path := reopen(m.gnb, m.round); path != nil && !m.borrowed {
-			r.path, r.round = path, path.Asked+1
+		} else if path, round := reopen(m.gnb, m.round); path != nil && !m.borrowed {
+			r.path, r.round = path, round
 		}
 		u.lent, u.lost = append(u.lent, r), append(u.lost, m.lost)
 	}

@@ -52,12 +52,6 @@ func (p *Proxy) WriteOffAll(now mono.Time, path *Path, round uint64) {
 	}
 }
 
-// DoubtPath says whether what a gNB has not answered for is to go unbilled if the process ends.
-func (p *Proxy) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
-	p.now = now
-	p.beam.DoubtPath(now, path, inDoubt)
-}
-
 // OnReopen says who takes over the rounds that the last process had not settled. It must precede KeepUEsIn, if any UE has had a path.
 func (p *Proxy) OnReopen(reopen phone.Reopen) { p.reopen = reopen }
 
