@@ -74,7 +74,7 @@ Only evidence of loss takes a counted packet off the bill. That is an Error Indi
 | Answers every request late, or the edge's own socket has dropped the answer | Billed |
 | Skips a request, or answers none for 10 s | Taken off the counts of the UE and of any phone that sent them. Their credit comes back. |
 | Refuses one by Error Indication | Likewise, for that UE |
-| Is down when the edge restarts, or a UE registers afresh or [leaves with little credit](late-proof.md#a-ue-that-leaves-a-silent-gnb) | Likewise |
+| Is down when the edge is stopped, or a UE registers afresh or [leaves with little credit](late-proof.md#a-ue-that-leaves-a-silent-gnb) | Likewise |
 
 No handover waits for an answer. A last state lists those packets, and the target reports them when the source has sent its *verdict*. They wait for that through later handovers, and go unbilled only if the source loses its records or is away for 30 minutes. `spec/verdicts.pml` is the model.
 An edge that is stopped waits for one more answer. One that restarts takes the packets over, and bills them if the gNB answers its first request.

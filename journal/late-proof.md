@@ -11,7 +11,7 @@ The edges printed each request, answer, forwarded packet and byte that came off 
 | A request is unanswered, just after a takeover | The edge's. A member that was paused in a turn read N3 when it woke, and took its successor's answer. | It asks its gate before each read. |
 | A takeover's last piece | The edge's | The deposed member says whether it left. |
 | A UE leaves a gNB that has been silent for 600 ms (3101) | Nobody knew | The verdict waits for the gNB, as the UEs that stay do. |
-| A takeover while a gNB is that silent | Nobody knows | Unchanged. Late proof could settle it: the books would have to list those bytes apart, with their rounds. |
+| A takeover while a gNB is that silent (3103) | Nobody knew | The successor takes over the doubt, with the rounds and their requests. |
 | A gNB refuses a packet, skips a request or is silent for 10 s | Not the edge's | Unchanged |
 
 **The whole gNB.** On one machine both members have the socket. In a run with 164 takeovers, a deposed member read it 17 times after its successor had begun, but never an answer. Three more runs, with 392 takeovers, had no such write-off either. So it was forced: the active member was stopped for 1.8 s just before it read N3, and its successor for 0.5 s just after a request.
@@ -38,6 +38,17 @@ A member that was paused just before its write sends the piece when it wakes. So
 ## A UE that leaves a silent gNB
 
 It was written off at once, since lost packets may hold a UE's last credit. That is now done only if its credit is under 16 times its unproven bytes, which is what it would use in the 10 s for which a path stays in doubt.
+
+## A takeover beside a silent gNB
+
+The records left out all bytes that were in doubt, since a successor bills what it inherits once the gNB answers. They now have them, and the gNB's record says how many rounds were in doubt. The successor begins with that path down, and waits for the same answers. Before it writes such a round off it restores every UE, or one that was restored later would pay. That can stall a full edge for half a second, if N3 comes back from a cut within 3 s of a takeover. A gNB that is taken out of the federation's file during such a restart has its doubtful bytes billed.
+
+| `standard-staging` with 2,800 UEs; edges, nodes and gNBs paused for 30% of the time, 0.2 to 1.3 s at once | short bills | unbilled | overbilled |
+|---|---|---|---|
+| Without this, on two processors | 403 | 109 kB | 0 |
+| With it, on six | 274 | 84 kB | 0 |
+
+The first also broke `atomic_handover` 32 times, with the lab 1.2 s late.
 
 ## Forwarded packets (3041)
 
