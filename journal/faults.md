@@ -1102,12 +1102,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3184 | A stalled gateway numbered its backlog with no gap, so the downlink's drop was in no history | [Fixed](what-a-witness-of-a-drop-knows.md) | The same |
 | 3185 | An edge that lost its memory, and was back within 400 ms, left its dropped calls out of their histories | [Fixed](what-a-witness-of-a-drop-knows.md): it says that it has begun afresh | The same |
 | 3186 | A leader that was cut off delivered its word of an edge's stop late, and the drops were dated late | [Fixed](what-a-witness-of-a-drop-knows.md): the edge's own phones report a short stop | The same |
-| 3187 | In the simulation a UE lost its session. Its target died with its memory 8 ms after the handover, just after its core's leader. The UE went back to its source, which sent it away 7 s later, when the target returned. That was in one run of 300, on a branch of c42c5cd1. | **Open**, not traced | None. `TestAHistoryHasADropJustIfItsCallHeardOne` showed it, and now lets sessions go with a dead edge. |
+| 3187 | In the simulation a UE lost its session. Its target committed, the source retired it, and the target died with its memory before any keeper had a copy. | **Open.** The source could keep its last state as a copy for the target. | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30`: seed 23. `TestAHistoryHasADropJustIfItsCallHeardOne` showed it once, and now lets sessions go with a dead edge. |
 | 3189 | The first form of the fix of 2872 listed a restart between two calls as a drop, by a checkpoint of the first | Fixed: a call's end is checkpointed | `TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop` |
 | 3190 | `TestAHistoryHasTheDataThatWasLost` failed once a handover's timing had shifted. It asked for a packet that the simulated UE had dropped between two gNBs. | The test was wrong: no edge ever had that packet | The same |
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |
 | 3192 | `TestGNBSeeds` failed once, under seed 47, on a branch of 2c4c6f60. A subscriber was deleted and provisioned again just after a failed Xn handover. Its idle UE kept its address, and could not be reached. The next change of timing hid it. | **Open**, not traced | None |
 | 3180 | [Three IMS calls failed that were dialled 3 s after a Diameter node had died](outside-check-of-the-release.md#runs-with-the-narrower-rules). Kamailio went on asking that node until its watchdog fired, 10 s after the death. | **Open** | `test/outside/run`, by chance |
+| 3193 | Two drops were dated 0.6 and 0.75 s early. A leader dated an edge's loss of memory from an earlier cut. A gateway's report was dated early beside a pause of the home's leader. | **Open** | `TestAHistoryHasADropJustIfItsCallHeardOne` failed for them, under seeds 93 and 120 of 150, on 1ddd674a |
 | 3188 | [A history can miss a drop under a second fault](what-a-witness-of-a-drop-knows.md#what-is-left) | **Open** | The same, with `-takes 300` |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | Their records are lost. 3181 and 3182 each give such a line, and are fixed. | `TestAHistoryHasADropJustIfItsCallHeardOne` |
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |
@@ -1140,7 +1141,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3423 | [A piece that a member had sent into a cut was billed on its word](second-reading-of-the-last-changes.md#a-deposed-members-word) | Fixed: only a member that has stalled gives that word | `TestAPieceThatAMemberSentIntoACutIsNotBilled` |
 | 3424 | [The outside check excused too many unbilled bytes, and passed refused sales and held credit](second-reading-of-the-last-changes.md#the-judge-of-credit) | Fixed | `test/outside/judge.py --spoil` |
 | 3140 | [A successor's welcome waited behind its backlog, so its UEs' last states came too late](a-quick-takeover.md#a-welcome-behind-the-backlog-3140) | Fixed: a welcome has priority | `TestANodeThatStartsBehindHasItsKeysWithinARoundTrip` |
-| 3141 | [A history can blame a UE's radio when its handover's target has died](a-quick-takeover.md#a-historys-cause-found-on-the-way-3141) | **Open** | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30` |
+| 3141 | [A history can blame a UE's radio when its handover's target has died](a-quick-takeover.md#a-historys-cause-found-on-the-way-3141) | Fixed as 3191 | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30` |
 | 3142 | A successor that was short of time restored no urgent UE, so a bar was late. That was so for 14 minutes of the history. | Fixed: the change is undone | `TestStarvedEdges` |
 | 3143 | The transcript of rule 4 failed once a welcome's priority had shifted its timing, and did at seed 10 without that. Its first move's last request was still on its way when the target caught up, so the source rightly released the phone before the second move. | The test was wrong: the first move now ends first, and 60 seeds pass | `TestTranscripts` |
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
