@@ -1032,7 +1032,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2573 | [A full edge's successor dropped calls that it had restored in time](calls-at-a-full-edge.md#a-takeover-2573) | Fixed | `TestBudget`, `TestASuccessorIsImpatientOnlyWhileItCatchesUp` |
 | 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
 | 2575 | [A source's successor delivered under an epoch that its target had left behind](calls-at-a-full-edge.md#a-frame-under-the-old-epoch-2575) | Fixed | `TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft` |
-| 2576 | [`edge-deaths` fails at full size](calls-at-a-full-edge.md#what-is-not-shown) | **Open** | None |
+| 2576 | [`edge-deaths` failed at full size](calls-at-a-full-edge.md#what-is-not-shown) | [It passes](a-quick-takeover.md#a-full-edge-2576). **Open** for the aim of 100 ms. | `TestASuccessorOwesItsCallsUplinkAndThenDownlink` |
+| 1830 | [A full edge that was killed and started at once dropped calls](a-quick-takeover.md#a-restart-in-place-1830-947) | Fixed with 2576 | The same |
 | 2577 | [Texts judged lost, and an overdraft, in starved audits](starved-edges.md#the-judge-was-wrong-twice-2577) | Fixed: both were the judge's | `TestAStarvedRollCallExcusesATextThatWaitsButNotOneThatIsGone`, `TestATopUpThatFailedCountsOnlyIfTheBalanceHasItWhole` |
 | 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
 | 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
