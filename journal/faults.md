@@ -1133,6 +1133,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3383 | [A loop that kept being paused signalled for 300 ms in one turn](short-queues-at-a-full-edge.md) | Fixed | `TestSignallingEndsItsTurnThoughItKeepsBeingPaused` |
 | 3384 | [An emergency call's first frames waited in a full queue for the question after its gateway, and for the answer](short-queues-at-a-full-edge.md#an-emergency-calls-first-frame-3384) | Fixed in part: the frame itself still waits once | `TestAnEmergencyCallAsksForItsGatewayAheadOfEveryQueue` |
 | 3385 | [A starved edge dropped 44 settled calls as its core's leader died](short-queues-at-a-full-edge.md#the-proof-on-new-seeds): `starved-edge`, seed 6425 | Fixed | `TestShedding` |
+| 3386 | [An emergency call at a starved edge was silent for 332 ms as a dead replica came back](short-queues-at-a-full-edge.md#the-proof-on-new-seeds): `starved-edge` with a leader's death, seed 6455 | **Open** | None |
 | 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
 | 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
 | 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |

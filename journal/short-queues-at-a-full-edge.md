@@ -55,6 +55,8 @@ Then both builds ran in turn on 32 processors of an EPYC, whose host withheld 12
 
 Those edges needed half as much processor time again as the Xeon's, and could not move their UEs within the window. **At that load the storm still collapses.**
 
+**The three controllers that end the newest calls were not merged.** The ceiling is part of the edge's.
+
 **Cost.** Under a queue that stands, an old call loses frames that it would have had late. Settled calls of the starved edge are kept, but none is clear. A UE that is in no call gets only a packet in 100 ms each way.
 
 ## An emergency call's first frame (3384)
@@ -70,6 +72,7 @@ Each run had six processors of the Xeon. The edge's scenario was given the shard
 |---|---|---|---|
 | `starved-edge` with no death, before 3384 | 6411, 6412 | 0; 0 | **9**; 10 |
 | `starved-edge` | 6421 to 6425 | 0; 0; 0; 0; **44** | 10; 10; 10; 10; **9** |
+| `starved-edge`, with the fix of 3385 | 6451 to 6455 | 0 in all | 10; 10; 10; 10; **9** |
 | `starved-shard` | 6431 to 6434 | 0; 0; 0; **94** | 10 in all |
 | `starved-shard` on the EPYC, before 3384, with af4b8632 | 6401 to 6403 | **400**; 0; **63** | **0**; 10; **7** |
 | The same, with only the edge changed | 6401 to 6403 | 0; 0; 0 | 10; 10; **9** |
@@ -78,6 +81,9 @@ The two failures with af4b8632 are of runs whose lab was 193 and 45 ms late.
 
 **Seed 6425 (3385).** The leader died while calls had one leg, and were thinned. About 50 calls sent their frame just before the edge's verdict, 124 ms after the death, and their next 110 ms later, in a turn of 90. That fits the 47 silences of up to 340 ms.
 Once there is a budget, senior calls now have a frame in 40 ms. The emergency call's first frame took 331 ms, just as the sources' cover ended, and was not traced further.
+
+**Seed 6455 (3386).** An emergency call's uplink was silent for 332 ms as the dead leader came back. That replica dropped 139 packets for want of a lease just then, and one call left it at the end of the silence. Why that call had turned to it is not traced.
+Then 448 calls with one leg went back to it within 100 ms, since those wait for no turn. The edge's next turns took 100 ms, and newer calls dropped. **Neither is fixed.**
 
 **Seed 6434 (95).** The leader died 170 ms after the budget was proved, with every replica's queue at its limit of 150 ms. Phones took 235 ms to find it dead, and the survivors' queues did the rest. **That is not fixed.** A node's queue stands as the edge's did, and the same halving is the next thing to try.
 
