@@ -1147,3 +1147,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3142 | A successor that was short of time restored no urgent UE, so a bar was late. That was so for 14 minutes of the history. | Fixed: the change is undone | `TestStarvedEdges` |
 | 3143 | The transcript of rule 4 failed once a welcome's priority had shifted its timing, and did at seed 10 without that. Its first move's last request was still on its way when the target caught up, so the source rightly released the phone before the second move. | The test was wrong: the first move now ends first, and 60 seeds pass | `TestTranscripts` |
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
+| 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |

@@ -22,6 +22,12 @@ Since c3ffe76b a successor bills its predecessor's last piece if that says that 
 
 Now a member gives its word only if it has stalled since its mirror last answered. A stall and a cut together can still bill that piece. The rest stands: a late send, a UE that leaves, a successor's restart, and a piece that was stopped at its check.
 
+## A name that came back
+
+At 317c89e0, seeds 1000 to 1249 of `TestGNBSeeds` passed, and so did those of `TestWholeEdgeSeeds` but for 1074. **3425** is older than these changes, which only shifted that seed's timing. A UE left in the middle of its rescue, and its stalled edge woke and renamed it. Its holder found it by its MAC, and gave it the new name. But two edges that it had passed still asked about its earlier messages, which verified too, and so gave it the old name again. The edge that it was under then knew nobody by its name, and had it register afresh.
+
+A message that renames a UE now raises its uplink count to that message's, so no earlier one verifies. To keep both names was the other option, but a third would undo that. An edge that has once held the UE can forge such a message, and so cost a half-rescued UE its session, as it could before by the name.
+
 ## The judge of credit
 
 The model in `test/outside/money.py` follows the manual: the allowance, then the bundles by their expiry, then the rest. Each round begins from the last reading, so no error can hide between two. Nine in ten rounds are judged to the byte. Four things were too wide, and are mended:

@@ -21,7 +21,8 @@ func (e *Edge) noteUnclaimed(u *ue) {
 	}
 }
 
-// reclaim gives a name to the one of those that verifies a message which was sent under it.
+// reclaim gives a name to the one of those that verifies a message which was sent under it. Earlier messages verify no more, or one that
+// still waits at another edge would bring back the name that the UE had then.
 func (e *Edge) reclaim(name n2.TMSI, pdu []byte) {
 	e.unclaimed = slices.DeleteFunc(e.unclaimed, func(u *ue) bool { return !u.awaitsNewKey() })
 	if len(e.unclaimed) == 0 || name == 0 || e.sender(name, pdu) != nil {
@@ -32,6 +33,9 @@ func (e *Edge) reclaim(name n2.TMSI, pdu []byte) {
 		return
 	}
 	u := e.unclaimed[i]
+	keys := u.verifier(pdu)
+	keys.open(pdu)
+	keys.uplink-- // its own count is left for the edge that acts on it
 	for _, old := range u.names() {
 		remove(e.byTMSI, old, u)
 	}
