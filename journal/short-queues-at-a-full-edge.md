@@ -73,7 +73,7 @@ Each run had six processors of the Xeon. The edge's scenario was given the shard
 | `starved-edge` with no death, before 3384 | 6411, 6412 | 0; 0 | **9**; 10 |
 | `starved-edge` | 6421 to 6425 | 0; 0; 0; 0; **44** | 10; 10; 10; 10; **9** |
 | `starved-edge`, with the fix of 3385 | 6451 to 6455 | 0 in all | 10; 10; 10; 10; **9** |
-| `starved-shard` | 6431 to 6434 | 0; 0; 0; **94** | 10 in all |
+| `starved-shard` | 6431 to 6435 | 0; 0; 0; **94**; 0 | 10 in all |
 | `starved-shard` on the EPYC, before 3384, with af4b8632 | 6401 to 6403 | **400**; 0; **63** | **0**; 10; **7** |
 | The same, with only the edge changed | 6401 to 6403 | 0; 0; 0 | 10; 10; **9** |
 
