@@ -64,6 +64,28 @@ It had no keys for the target edge until 140 ms later, since the welcome waited 
 
 That is what a UE has if it leaves just as its source dies: the target's 100 ms, and a round trip to the gateway. It is now the longest silence of that scenario.
 
+### In turn, on 32 processors
+
+`edge-deaths` was played by 1a09c4aa and by ed118fb5 in turn, on an EPYC. The second also has other work on the edge, of the same hours. The host was not always quiet.
+
+| seed | before: withheld processor-seconds | dropped | silence: median, longest | after: withheld | dropped | silence: median, longest |
+|---|--:|--:|---|--:|--:|---|
+| 31411 | 0.5 | 99 | 236, 373 | 0.5 | 0 | 155, 218 |
+| 31412 | 0.8 | 50 | 253, 327 | 77 | **14** | 165, 474 |
+| 31413 | 14 | 15 | 236, 321 | 0.4 | 0 | 167, 238 |
+| 31414 | | | | 269 | **301** | 254, 1,597 |
+| 31415 | | | | 43 | **1** | 167, 319 |
+
+**So two seeds of five passed,** which are the two that had their processors. The three others also broke promises (3144). Their records were not kept, so none is traced.
+
+| seed | what broke | what it fits |
+|---|---|---|
+| 31412 | 62 bills had 6,135 bytes that were not delivered. | The calls that dropped were between cores for up to 382 ms, as the target was cut off. Forwarded packets that a long takeover loses stay billed. |
+| 31414 | One bill had 88 such bytes. | The successor of the planned restart stalled 12 times in a second. |
+| 31415 | `single_owner` 3 times, and `stale_rejected` 4, by 7 ms in the one example | That was at 32.74 s, as the source's paused member woke. See 2546. |
+
+On 12 processors of another machine the scenario passed three seeds, 31401 to 31403, with 245, 216 and 232 ms. Each had a later commit than the one before.
+
 ## A restart in place (1830, 947)
 
 The lab's edges are all pairs, so both members were killed, twice, with 20,000 UEs and 2,100 calls.
@@ -74,8 +96,10 @@ The lab's edges are all pairs, so both members were killed, twice, with 20,000 U
 | With the changes above, and no collection until the heap is prepared | 0 | 202, 210 |
 | And the lanes' records opened side by side, in 11 ms instead of 23 | 0 | 147, 185 |
 
+The case of 1830 kills only the active member, and starts it at once. In turn on the EPYC, neither commit dropped a call in two seeds. The median silence fell from 208 and 226 ms to 143. The longest was 279 and 286 ms before, and **297** and 204 after. The 297 was in a handover to the edge that was killed.
+
 The old process takes 30 to 50 ms to exit, and the new one about 35 to reach its records. Nothing shortens those on a busy machine but a process that is already running, which is a mirror.
 
 ## A history's cause, found on the way (3141)
 
-`TestHistoriesHaveJustTheDropsOfStruckHandovers` failed once on this work's branch, with `the target dies` and seed 0. A history blamed the UE's radio, though the UE spoke to its dead target. Without these changes, 6db82bd0 fails so at other seeds of `-takes 30`, and at seeds 27 and 29 a UE loses its session. So the changes only moved the timing. Later commits moved it back.
+`TestHistoriesHaveJustTheDropsOfStruckHandovers` failed once on this work's branch, with `the target dies` and seed 0. A history blamed the UE's radio, though the UE spoke to its dead target. Without these changes, 6db82bd0 fails so at other seeds of `-takes 30`, and at seeds 27 and 29 a UE loses its session. So the changes only moved the timing. The cause was fixed as 3191, and the lost session is 3187.

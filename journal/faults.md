@@ -1032,7 +1032,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2573 | [A full edge's successor dropped calls that it had restored in time](calls-at-a-full-edge.md#a-takeover-2573) | Fixed | `TestBudget`, `TestASuccessorIsImpatientOnlyWhileItCatchesUp` |
 | 2574 | [An edge with four times its calls began handovers that it could not end](calls-at-a-full-edge.md#four-times-the-calls-2574) | Fixed in part: see 792 | `TestStarvedEdges`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPackets` |
 | 2575 | [A source's successor delivered under an epoch that its target had left behind](calls-at-a-full-edge.md#a-frame-under-the-old-epoch-2575) | Fixed | `TestASourcesSuccessorDeliversNothingUntilItKnowsThatTheUEHasNotLeft` |
-| 2576 | [`edge-deaths` failed at full size](calls-at-a-full-edge.md#what-is-not-shown) | [It passes](a-quick-takeover.md#a-full-edge-2576). **Open** for the aim of 100 ms. | `TestASuccessorOwesItsCallsUplinkAndThenDownlink` |
+| 2576 | [`edge-deaths` failed at full size](calls-at-a-full-edge.md#what-is-not-shown) | [It passes on a quiet machine](a-quick-takeover.md#a-full-edge-2576). **Open** on one that withholds time, and for the aim of 100 ms. | `TestASuccessorOwesItsCallsUplinkAndThenDownlink` |
 | 1830 | [A full edge that was killed and started at once dropped calls](a-quick-takeover.md#a-restart-in-place-1830-947) | Fixed with 2576 | The same |
 | 2577 | [Texts judged lost, and an overdraft, in starved audits](starved-edges.md#the-judge-was-wrong-twice-2577) | Fixed: both were the judge's | `TestAStarvedRollCallExcusesATextThatWaitsButNotOneThatIsGone`, `TestATopUpThatFailedCountsOnlyIfTheBalanceHasItWhole` |
 | 2525 | [A UE that woke under another edge lost its session if its own was silent for 3 s](starved-edges.md#a-session-was-lost-2261-2207) | Fixed | `TestStarvedEdges` |
@@ -1148,3 +1148,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3143 | The transcript of rule 4 failed once a welcome's priority had shifted its timing, and did at seed 10 without that. Its first move's last request was still on its way when the target caught up, so the source rightly released the phone before the second move. | The test was wrong: the first move now ends first, and 60 seeds pass | `TestTranscripts` |
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
 | 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |
+| 3144 | [On a host that withheld time, `edge-deaths` billed undelivered bytes twice, and broke `single_owner` once](a-quick-takeover.md#in-turn-on-32-processors) | **Open**, not traced | None |
