@@ -13,7 +13,7 @@
 | **How late the packet loop wakes** | Chosen. Only sleeps are counted, so the load is not. |
 
 Each node's reports on the mesh carry the percentage, in one byte, from level 6. Nothing safe rests on it: it picks a leader and a replica, as a delay already does.
-It misses pieces of under 2 ms. A loop that never sleeps keeps its last measure, and a nearly idle one reads low.
+It misses pieces of under 2 ms. A loop that never sleeps keeps its last measure, and a nearly idle one reads low. It has not been compared with a hypervisor's own count. In the one pilot since, a single node measured over 12%, no leader moved, and no call was thinned.
 
 ## Calls (3003)
 
@@ -70,7 +70,7 @@ Moves were given up after 5 s, and their secrets came in vain. Their retries the
 | option | outcome |
 |---|---|
 | **Edges gather requests for 40 ms** | Chosen. 300 idle moves in 1.4 s take 182 datagrams between edge and home, where they took 504. By calculation that spares the peak's largest shard about 20,000 a second, on machines that pass 55,000. It cures no backlog. |
-| [A window of requests for each home](paths/a-window-of-secrets.patch), newest first | In a model of a home that answers at a fixed rate it finishes in 12.3 s, where 18,000 of 30,000 moves never did. With real processes it wasted next to nothing, and was no quicker: 16.7 s against 17.6, and 17.4 and 13.5 against 14.3 and 9.2. A slow home's latency is mostly its other work, and small batches cost it more. |
+| [A window of requests for each home](paths/a-window-of-secrets.patch), newest first | In a model of a home that answers at a fixed rate it finishes in 12.3 s, where 18,000 of 30,000 moves never did. With real processes it wasted next to nothing, and was no quicker: 16.7 s (25.7 under a profiler) against 17.6, and 17.4 and 13.5 against 14.3 and 9.2. A slow home's latency is mostly its other work, and small batches cost it more. |
 | The home logs requests without a quorum | One run, and the worst: the log fell so far behind that all 240 calls dropped. That check is what sheds the load. |
 | Answer before the write (reasoned) | A new leader could give the same secret again, and two edges would [seal under one key](edge-keys.md). The writes are few, at 25 a second, and the move would still wait for the leader. |
 | Fetch secrets when the move is announced (reasoned) | Only this takes the home out of the window. But the target would hold a key for minutes, through which the UE's epoch and edge can change, and each such change costs a spare. It needs a new model, and is not built. |
