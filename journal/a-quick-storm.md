@@ -26,6 +26,7 @@ One traced run of each step, on 12 processors beside other load. Each row adds t
 | The priority queue is read first (3342) | 9002 | 2.7 | 0 | 28; 54 |
 | 4,096 under way, the two smaller waits, and cheaper packets | 9003 | 2.4 | 0 | 30; 57 |
 | With secrets in batches and a second N3 queue, untraced | 9004 | 2.9 | 0 | 33; 81 |
+| Two runs of 9d414451, untraced | 9005, 9006 | 2.4, 3.1 | 0, 0 | 29; 57 and 36; 80 |
 
 In turn on 32 AMD EPYC processors:
 
