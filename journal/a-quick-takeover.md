@@ -96,7 +96,7 @@ The lab's edges are all pairs, so both members were killed, twice, with 20,000 U
 | With the changes above, and no collection until the heap is prepared | 0 | 202, 210 |
 | And the lanes' records opened side by side, in 11 ms instead of 23 | 0 | 147, 185 |
 
-The case of 1830 kills only the active member, and starts it at once. In turn on the EPYC, neither commit dropped a call in two seeds. The median silence fell from 208 and 226 ms to 143. The longest was 279 and 286 ms before, and **297** and 204 after. The 297 was in a handover to the edge that was killed.
+The case of 1830 kills only the active member, and starts it at once. In turn on the EPYC, neither commit dropped a call in two seeds. The median silence fell from 208 and 226 ms to 143. The longest was 279 and 286 ms before, and **297** and 204 after. The 297 was in a handover, and is not traced. That seed and another then gave 171 and 176 ms on the 12 processors.
 
 The old process takes 30 to 50 ms to exit, and the new one about 35 to reach its records. Nothing shortens those on a busy machine but a process that is already running, which is a mirror.
 
