@@ -1109,7 +1109,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |
 | 3192 | `TestGNBSeeds` failed once, under seed 47, on a branch of 2c4c6f60. A subscriber was deleted and provisioned again just after a failed Xn handover. Its idle UE kept its address, and could not be reached. The next change of timing hid it. | **Open**, not traced | None |
 | 3180 | [Three IMS calls failed that were dialled 3 s after a Diameter node had died](outside-check-of-the-release.md#runs-with-the-narrower-rules). Kamailio went on asking that node until its watchdog fired, 10 s after the death. | **Open** | `test/outside/run`, by chance |
-| 3193 | Two drops were dated 0.6 and 0.75 s early. A leader dated an edge's loss of memory from an earlier cut. A gateway's report was dated early beside a pause of the home's leader. | **Open** | `TestAHistoryHasADropJustIfItsCallHeardOne` failed for them, under seeds 93 and 120 of 150, on 1ddd674a |
+| 3193 | A gateway's report was dated 0.6 s early beside a pause of the home's leader. By the code, a paused replica reads its siblings' clocks late, so its agreed time is slow, and a reader takes the earliest date. | **Open** | `TestAHistoryHasADropJustIfItsCallHeardOne` failed for it, under seed 120 of 150, on 1ddd674a |
+| 3194 | A leader dated an edge's loss of memory from an earlier cut, through which the calls had gone on. That test failed for it under seed 93. | Fixed: a replica dates each call from when it last heard it | `TestADropIsNotDatedFromWhenTheCoreLastHeardItsEdge` |
 | 3188 | [A history can miss a drop under a second fault](what-a-witness-of-a-drop-knows.md#what-is-left) | **Open** | The same, with `-takes 300` |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | Their records are lost. 3181 and 3182 each give such a line, and are fixed. | `TestAHistoryHasADropJustIfItsCallHeardOne` |
 | 3000 | An SMS came again if its RP-ACK was lost on the way to the core, and its UE deregistered in the middle of the next long text, whose RP-ACK had replaced it | Fixed: both go before the goodbye | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersInTheMiddleOfTheNextText` |

@@ -176,8 +176,9 @@ Each took about 635 s, with 98 to 111 faults. None flagged a bill, credit, a tex
 | 21 | 1a09c4aa | 90 of 183 | 16 of 179 | 3060 for one call, and 3180 for three |
 | 22 | The first half of [the fix](what-a-witness-of-a-drop-knows.md) | 6 of 60 | 0 of 68 | 3060 for two calls |
 | 23 | All but 3189 | 1 of 50 | 2 of 64, both of a callee that only echoes | None |
+| 24 | All of it, on the main line just before da5c0dda | 0 of 76 | 4 of 124, of two UEs (3188) | None |
 
-All three still judged such callees.
+The first three still judged such callees. Each of the four runs exits 1 under these rules.
 
 ## Not judged
 

@@ -61,6 +61,8 @@ These are bug 3188. None lists a drop that nobody heard.
 - A call whose far end sends nothing is restored, and its first frame comes late. That is like a redial.
 - A source restarts, and its target commits without the last state. Each has seen under 300 ms of a silence of 500.
 - An edge dies, and its core a second later, as it reports that.
+- A UE loses its radio at a cut-off edge, and another edge goes on from an old checkpoint. That knows of no silence. It could list a drop with no date of its own, but that would double the one of a dead edge.
+- A successor hands a call over before it has had a frame of it, and the target does not know of the stop. To [carry the stop in the phone's state](paths/a-stop-in-the-phones-state.patch) was built, and left out, since no test showed the case. The outside check's seed 24 had this one and the last.
 - A UE that only echoes what it hears is cut off, and the other end has a takeover meanwhile. SIPp's callee is such a UE.
 
 In CI the test fails for any false drop, and if over a quarter of its runs miss one.

@@ -50,15 +50,15 @@ func (p *Path) edgeSilent(m *peer.EdgeSilent) {
 		if m.Lasting && b.heardAt > from.Add(session.DropsAfter) {
 			return
 		}
-		report := func(symptom session.Symptom) {
-			t := radio.Trouble{Symptom: symptom, Length: m.Length, Lasting: m.Lasting || m.Afresh && symptom == session.SymptomEdgeDown, Core: p.links.Self.Core(), Cell: b.Cell}
-			reports = append(reports, unserved{b.ID, from, t})
+		report := func(symptom session.Symptom, since mono.Time, lasting bool) {
+			t := radio.Trouble{Symptom: symptom, Length: max(m.Length-since.Sub(from), 0), Lasting: lasting, Core: p.links.Self.Core(), Cell: b.Cell}
+			reports = append(reports, unserved{b.ID, since, t})
 		}
 		if !wasOpen && (m.Lasting || m.Afresh) && b.traffic != nil && min(b.traffic.voiceAt, b.heardAt) > from.Add(-inCall) {
-			report(session.SymptomEdgeDown)
+			report(session.SymptomEdgeDown, max(from, b.heardAt), true) // the leader may have missed the edge while its calls went on
 		}
 		if m.Length >= shortestOutage && p.first(b) {
-			report(session.SymptomUnserved)
+			report(session.SymptomUnserved, from, m.Lasting)
 		}
 	}
 	lost.reports = reports

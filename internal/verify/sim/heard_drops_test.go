@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -265,4 +266,47 @@ func (s scene) testimony(a *subscriber) (text string) {
 		}
 	}
 	return text
+}
+
+// strikeOneCall has two UEs of one edge talk through a script. It fails for a false drop, and returns those that are missing.
+func strikeOneCall(t *testing.T, script func(s scene, a *subscriber)) (missed error) {
+	l := withWholeEdges()
+	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
+	playSeed(t, 1, l, func(s scene) {
+		call := &line{ends: [2]*subscriber{s.registered(planeA), s.registered(planeA)}}
+		all := period{s.now, s.now + 9*second}
+		s.dialOn(call, all)
+		s.run(2 * second)
+		script(s, call.ends[0])
+		s.run(all.to + 2*second - s.now)
+		untrue, missing := s.wrongDrops(call)
+		if s.require(untrue == "", "%s", untrue); missing != "" {
+			missed = errors.New(missing)
+		}
+	})
+	return missed
+}
+
+// Bug 3194.
+func TestADropIsNotDatedFromWhenTheCoreLastHeardItsEdge(t *testing.T) {
+	t.Parallel()
+	missed := strikeOneCall(t, func(s scene, _ *subscriber) {
+		for _, sub := range s.subscribers {
+			sub.mayLoseSession = true
+		}
+		s.after(900*ms, s.cutOff(s.edges[1]))
+		s.run(700 * ms)
+		edgeBlows["dies"](s, s.edges[1], 200*ms)
+	})
+	if missed != nil {
+		t.Error(missed)
+	}
+}
+
+func TestAHistoryHasTheDropOfAUEThatLeavesACutOffEdge(t *testing.T) {
+	t.Parallel()
+	known.BugByChance(t, 3188, strikeOneCall(t, func(s scene, a *subscriber) {
+		edgeBlows["is cut off with its core"](s, s.edges[1], 2500*ms)
+		s.move(a, 1400*ms, planeB)
+	}))
 }
