@@ -54,6 +54,11 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | 8b07b501: the test of 3100 has another story, and lets a bill be one packet short | **Its reason holds,** since that packet's round ends in the cut. But the old story, whose bill is exact, went with it. That is back, as `TestAGNBThatStallsThroughATakeoverProvesEveryPacket`. |
 | 10727745: rule 4's transcript ends its first move sooner | **Stands.** It expects the same lines, and one thing more. |
 | 186dc749: a pressed edge loses four stale frames of five | **Stands.** It follows the new rule, and is as exact. |
+| b1410aab: no history need have a packet that its UE dropped between two gNBs | **Stands.** No edge sees it, and the manual leaves it out of a `loss` line. |
+| d88f74af: the outside check accepts a move to a refuge | **Stands.** It is only for the other core of an announced move, while the UE's own is dead. |
+| ec54378a: the outside check's allowances | **Stricter,** but for two new ones: a drop in the last second of an act is not judged, and nor are the missing drops of an IMS callee that only echoes. |
+| 49770506: 4,096 idle moves may be under way, not 3,072 | **Stands.** The test follows the constant, with a larger crowd. |
+| 8809bea7: a new case of slow machines has cards at 1.2 times, where the others have 1.8 | **It was eased after it had failed,** and the failure is listed as 3261. The old cases are as they were. |
 
 ## The other changes
 
@@ -71,3 +76,6 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | 5b53dc01: a full target refuses a call in its preparation | **Stands.** In the rig, 128 handovers had exact bills and no doubled packet, and each call came back once there was room. They varied the refusal, forwarding, prepaid credit, a UE that stays up to 3 s, a cancel, and either edge's takeover. In a conditional handover the call stops at its command, and so seconds before it need. |
 | b0349aff: an emergency's question has priority | **Needs no gate.** A node of 0.7.0 ignores that byte of a radio datagram, and authenticates it as it comes. |
 | 1ba92a8c, f73c75e9: a mirror's note of a late turn, and lanes that are opened side by side | **Stand.** The note is committed and deleted with its list, and no memory changes until all have been read. |
+| d99d6b5c: the numbers about a silence | **Gated.** Its new fields are in messages of level 6. A gateway of 0.7.0 takes the longer leap for a new numbering. Numbers only rise, so no packet can come twice. |
+| 8809bea7: a beacon says that its replica is slow | **Gated,** since no node has a measure of that below level 6. |
+| 3757a66c: a successor goes on with a silent gNB's rounds | **Stands for the bill.** An answer that the predecessor had read counts as lost, and every UE is restored before a write-off. But that restoring is done in one turn, lane after lane (3426). |
