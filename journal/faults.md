@@ -1150,3 +1150,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
 | 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |
 | 3144 | [On a host that withheld time, `edge-deaths` billed undelivered bytes twice, and broke `single_owner` once](a-quick-takeover.md#in-turn-on-32-processors) | **Open**, not traced | None |
+| 3426 | [A successor restores all its UEs in one turn, before it writes off the rounds of a gNB that was silent](second-reading-of-the-last-changes.md#the-other-changes) | **Open.** Read in the code, and not run. The write-off could wait until all have been restored. | None |

@@ -28,6 +28,8 @@ At 317c89e0, seeds 1000 to 1249 of `TestGNBSeeds` passed, and so did those of `T
 
 A message that renames a UE now raises its uplink count to that message's, so no earlier one verifies. To keep both names was the other option, but a third would undo that. An edge that has once held the UE can forge such a message, and so cost a half-rescued UE its session, as it could before by the name.
 
+With the fix, seeds 1000 to 1799 pass, as do 1250 to 1949 of `TestGNBSeeds` and `TestConditionalSeeds`. 1a09c4aa passes seeds 1000 to 1999 without it.
+
 ## The judge of credit
 
 The model in `test/outside/money.py` follows the manual: the allowance, then the bundles by their expiry, then the rest. Each round begins from the last reading, so no error can hide between two. Nine in ten rounds are judged to the byte. Four things were too wide, and are mended:
@@ -79,3 +81,4 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | d99d6b5c: the numbers about a silence | **Gated.** Its new fields are in messages of level 6. A gateway of 0.7.0 takes the longer leap for a new numbering. Numbers only rise, so no packet can come twice. |
 | 8809bea7: a beacon says that its replica is slow | **Gated,** since no node has a measure of that below level 6. |
 | 3757a66c: a successor goes on with a silent gNB's rounds | **Stands for the bill.** An answer that the predecessor had read counts as lost, and every UE is restored before a write-off. But that restoring is done in one turn, lane after lane (3426). |
+| 3104: the gate is asked before N3's second queue, and no credit is freed at Handover Required | **Stands.** A last state and a new connection still free it. |
