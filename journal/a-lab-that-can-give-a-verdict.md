@@ -116,6 +116,7 @@ This was written before pilot 5. Leadership and calls now leave a node whose tim
 | Pilot 4 | f67fcc4f | 65 | Fail | 0 of 5,000 | 30; 126 | Every promise held, and no UE was stranded. Beside the gap's bound it missed the storm's, with 10.65 s. See [its table](where-the-time-goes.md#the-pilot). |
 | Peak 3 | f67fcc4f | 65 | Fail | About a third | 123; 58,000 for the slowest 0.1% | It has no report: the script's limit of 530 s ended it as it checked the history. So no promise was judged, and these figures are the timesheets'. 92,722 idle UEs never moved, and 2.3 MB of 53 GB were not billed when the lab gave up. |
 | Peak 4 | f6874468 | 65 | Fail | At least 41,000 | 180; 39,700 | It has no report either, so no promise was judged: the check was ended after 300 s. 724,000 of 999,000 UEs moved within the window, and all but 7 in the end. The bills' total was 39 kB short of 52.5 GB. |
+| Pilot 5 | 138d9071 | 65 | Fail | 128 of 5,000 | 40; 254 | Every promise held, and the bills were exact. 713 UEs were stranded, for up to 6.1 s, and the storm took 10.7 s. One pod lost 33 to 42% of its time. So the peak was not played. |
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
@@ -185,3 +186,7 @@ Idle UEs are no longer forgotten, but a tenth took over 97 s. Which homes held t
 With this run's 2.6 million events, a made-up silence of 1 s takes 0.6 ms, and one of 10 s takes 7 ms. So a collapse can take ten minutes, which fits, though the host itself was not profiled. It now uses every processor. No peak has been played with that.
 
 **What the three peaks say.** Each lost 30% or more of its calls, on different machines, many of them robbed. So they cannot show whether the fixes between them helped. Even pods that lost under 5% dropped 6 to 9% in the last two, since every pod needs other machines. The question whether the peak passes on machines of its own is open.
+
+**Pilot 5.** The two edges of the robbed pod had 259 of the edges' 262 stalls in the storm, all in the middle of a turn, and up to nine in 427 ms. The lab's phones there sent up to 155 ms late. The monitors saw two stalls, which account for no drop, so the run is not void.
+No edge left its direct link, no leader moved, and no call was thinned or ended. One node measured a theft of 10 to 20%, and one gateway left it once. So the run shows no false alarm of [slow machines](slow-machines.md), and does not test that work.
+Edges and nodes took 155 and 154 processor-seconds, against 150 and 145 in pilot 4 on other machines. Pods of earlier pilots lost at most about a tenth, so this one cannot say whether the code has become worse.
