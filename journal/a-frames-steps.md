@@ -38,6 +38,8 @@ With 25,000 calls on 32 EPYC processors, the edge fell behind at once, and used 
 | A mirror notes how much of a late turn has left (3300). It had written the rest of that turn's list again for each piece. | As 14,000 calls began, that had been 0.2 s of the mirror's 0.8, and it grows with the square of the calls. |
 | A sender's first line is fetched, which Go reads to see that the pointer is not nil. An Ack needs no allocation. | 138 to 135 µs, which is noise. That one load had been 4% of the loop, and the stall moved on. |
 
+**The price.** A busy log now fills its 4 MB in each lane, which a restarted process replays. The keys of a UE that has left stay there for up to 4,096 turns, which is about 16 s.
+
 All of those together, against the same commit without them. Each pair ran in turn, once, with the scenario `standard-disaster` at that size:
 
 | | without | with |
@@ -53,9 +55,35 @@ Two earlier runs on those twelve processors, with the changes down to the sharin
 
 What is next, by those profiles:
 
-- **The loop's thread still does about a third of the lanes' work,** where its share is an eighth. That suggests helpers which wake late. It was not traced.
+- **These edges had too few lanes.** One is added for each 4,096 UEs, whether they talk or not, so 10,000 calls have four, and 15,000 five. The loop's thread did about a third of their work. We first took that for helpers which wake late.
 - **A late turn leaves in many pieces,** each with its own system calls and a word to the mirror. As 14,000 calls began, the gate was twice as busy as afterwards, and its member once went on alone.
 - **A call's first frames** cost several times its later ones, and 25,000 begin at once.
+
+## The standard storm
+
+The same two builds, in turn on 32 EPYC processors, with PGO. No promise broke, and every run missed the bounds on the gap.
+
+| seed | edges' processor-seconds: without; with | nodes' | gap's median, ms | its p99.9 | calls dropped |
+|---|---|---|---|---|---|
+| 7301, where the host withheld over 500 s of each run | 113; 96 | 136; 112 | 99; 22 | 12,173; 67 | 2,146; 2,085 |
+| 7302 | 88.3; 82.4 | 95.2; 90.4 | 21.4; 20.0 | 63; 52 | 0; 0 |
+| 7303 | 90.2; 86.5 | 96.7; 95.3 | 22.6; 20.8 | 54; 53 | 0; 0 |
+
+So edges take 4 to 7% less. The nodes, which did not change, took 1 to 5% less, so some of that may be the host's.
+
+## A robbed edge
+
+A step waits for any helper that has begun a lane, and a turn that was only robbed also counts as long. So sharing might harm an edge whose processors are taken from it. These are one storm of 12,000 UEs, with `bench/thief.py --share 0.35 --pause 5-40`, for three seeds in turn:
+
+| | gap's median, ms | its p99.9 | frames lost | calls dropped |
+|---|---|---|---|---|
+| A long turn shares shorter steps. Kept. | 106, 78, 66 | 178, 120, 101 | 60,280, 3, 1 | None |
+| It does not | 68, 66, 74 | 142, 128, 127 | 0, 16, 0 | None |
+| No helpers | 72, 80, 78 | 123, 176, 293 | 0, 10, 98 | 0, 0, 2 |
+
+Helpers do no harm there, and the first two rows cannot be told apart. The one bad run came straight after seed 7301 above, so the host was probably still withholding time. **The question stays open:** the thief stops a whole process, where a hypervisor stops one processor at a time.
+
+Two runs on processors that other work had filled dropped 85 calls of 2,625, before these changes, and 142 of 1,050, after them. They were for profiles.
 
 ## What lost
 
@@ -90,4 +118,4 @@ Only reasoned:
 
 The kernel has 11 s of all that, and no function of Go has 3. **If frames cost nothing in the lanes, the storm would still take 56 s.** So a flat record for each call would gain a sixth, and no design of the packets' way reaches 26. That needs procedures at a third of their cost too, and a mirror that is not woken twice a turn.
 
-No change here was aimed at the gap. A frame waits half a turn and one round trip to the mirror at each edge, which is about 1 ms near a handover.
+No change here was aimed at the gap, whose median fell by about 1.5 ms. A frame waits half a turn and one round trip to the mirror at each edge, which is about 1 ms near a handover.
