@@ -1127,6 +1127,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3101 | [A UE that left a stalled gNB was not billed for what that then delivered](late-proof.md#a-ue-that-leaves-a-silent-gnb) | Fixed, unless its credit is nearly spent | `TestASilentGNBCanStillProveThePacketsOfAUEThatHasLeft` |
 | 3102 | [A forwarded packet that the source could not pass on stayed billed](late-proof.md#forwarded-packets-3041) | Fixed | `TestAPacketThatTheSourceCannotPassOnIsNotBilled` |
 | 3103 | [A takeover beside a stalled gNB left up to 700 ms unbilled](late-proof.md#a-takeover-beside-a-silent-gnb) | Fixed | `TestASilentGNBCanStillProveItsPacketsToASuccessor` |
+| 3104 | [A member that was paused between N3's two queues took its successor's answers](late-proof.md#a-takeover-beside-a-silent-gnb) | Fixed; found by reading | `TestAMemberThatIsPausedBetweenN3sQueuesLeavesTheSecond` |
 | 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
 | 3380 | [A full edge's queue stood at 160 ms, and its newer calls had no frame at all behind it](short-queues-at-a-full-edge.md) | Fixed | `TestAQueueThatStandsIsCutShortAndOneStallLosesNothing`, `TestShedding` |
 | 3381 | [An edge ended calls for frames that a storm's signalling had cost, and halved them again before that had shown](short-queues-at-a-full-edge.md) | Fixed | `TestShedding` |

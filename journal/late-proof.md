@@ -47,8 +47,14 @@ The records left out all bytes that were in doubt, since a successor bills what 
 |---|---|---|---|
 | Without this, on two processors | 403 | 109 kB | 0 |
 | With it, on six | 274 | 84 kB | 0 |
+| Again, with prints | 0 | 0 | 0 |
+| And again, on two | 10 | 11 kB | 0 |
 
-The first also broke `atomic_handover` 32 times, with the lab 1.2 s late.
+The first and the last also broke `atomic_handover`, 32 times and twice, with the lab over a second late.
+
+The 11 kB were to the byte what Handover Required wrote off for UEs with little credit. A gNB that wakes sends that just ahead of its answers, so the write-off now waits until the UE has left.
+
+The first two runs had no prints, and are not traced. Their bills lacked a few frames each, which fits a stolen answer. Reading the code gave a way (3104): the gate was asked before N3's first queue was read, and not again before the second, which has the answers.
 
 ## Forwarded packets (3041)
 

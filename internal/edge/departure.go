@@ -88,7 +88,6 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 		return
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
-	e.leaveGNB(u)
 	e.hurryFor(u)
 	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })

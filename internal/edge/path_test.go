@@ -425,3 +425,17 @@ func TestASilentGNBCanStillProveItsPacketsToASuccessor(t *testing.T) {
 		})
 	}
 }
+
+// Bug 3101. A gNB that wakes reads N2 first, so its answers come just behind its Handover Required.
+func TestAUEWithLittleCreditPaysForWhatItsGNBProvesBeforeItLeaves(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 101 * 88})[0], r.a1)
+	answersAt := r.Now().Add(second)
+	r.a1.filter = func() (time.Duration, bool) { return max(answersAt.Sub(r.Now()), 0), true }
+	r.trickle(p, 400*ms)
+	r.wait(598 * ms)
+	r.require(r.a.count(edge.PathsLost) == 1, "the path is not down")
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.awaitArrival(p, r.b1)
+	r.requireExactBills()
+}

@@ -265,7 +265,7 @@ func (l *loop) readPriority() (now mono.Time) {
 
 func (l *loop) readN3(now mono.Time) mono.Time {
 	for in, began, more := &l.fromGNBs, now, true; more; {
-		if l.gate != nil && len(in.unread) == 0 && !l.gate.isOpen(0) { // it was paused in this turn, and the socket may be its successor's
+		if len(in.unread) == 0 && !l.ownsN3() {
 			break
 		}
 		part := in.Read(0, 0)
@@ -288,6 +288,9 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 	}
 	return now
 }
+
+// ownsN3 is false if the loop has been paused in this turn, since the socket may then be its successor's.
+func (l *loop) ownsN3() bool { return l.gate == nil || l.gate.isOpen(0) }
 
 func (l *loop) n3Waits() bool { return len(l.fromGNBs.unread) > 0 || l.n3Queues.Backlog() }
 

@@ -17,7 +17,8 @@ type n3Queues struct {
 		ReadAt() mono.Time
 		PriorityReadAt() mono.Time
 	}
-	held   []arrival // copies of the second's, while earlier ones may wait in the first
+	isOwn  func() bool // false if the socket may be a successor's by now
+	held   []arrival   // copies of the second's, while earlier ones may wait in the first
 	merged []udp.Datagram
 	readAt mono.Time
 }
@@ -51,9 +52,9 @@ func (q *n3Queues) Read(_, _ mono.Time) []udp.Datagram {
 	return q.merged
 }
 
-// hold reads the second queue until it has all that had come by some time.
+// hold reads the second queue until it has all that had come by some time. A pause strikes most often as a system call returns.
 func (q *n3Queues) hold(upTo mono.Time) {
-	for more := true; more && (len(q.held) == 0 || q.held[len(q.held)-1].at <= upTo); {
+	for more := true; more && (len(q.held) == 0 || q.held[len(q.held)-1].at <= upTo) && q.isOwn(); {
 		batch := q.socket.ReadPriority()
 		for _, d := range batch {
 			d.Data = slices.Clone(d.Data)

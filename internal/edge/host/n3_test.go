@@ -26,6 +26,8 @@ func listen(t testing.TB) *udp.Conn {
 	return c
 }
 
+func always() bool { return true }
+
 // numbered returns a packet of some tunnel.
 func numbered(teid, number uint32) []byte {
 	return gtpu.AppendDownlink(nil, teid, 1, binary.BigEndian.AppendUint32(make([]byte, 84), number))
@@ -51,7 +53,7 @@ func TestAFloodOfUplinkDisplacesNothingThatABillDependsOn(t *testing.T) {
 	if err := errors.Join(n3.OpenQueueFor(gtpu.Evidence()), unix.SetsockoptInt(n3.Sockets()[0], unix.SOL_SOCKET, unix.SO_RCVBUF, 4096)); err != nil {
 		t.Fatal(err)
 	}
-	q, to := &n3Queues{socket: n3}, n3.LocalAddr()
+	q, to := &n3Queues{socket: n3, isOwn: always}, n3.LocalAddr()
 	for range 100 {
 		gnb.Send(to, numbered(gtpu.Forwarding-1, 0))
 		gnb.Flush()
@@ -124,7 +126,7 @@ func TestN3IsReadInTheOrderOfArrival(t *testing.T) {
 			queue := &socket.queues[min(perCent/(1+random.IntN(100)), 1)]
 			*queue = append(*queue, arrival{udp.Datagram{Data: []byte{byte(i)}}, began + mono.Time(i)})
 		}
-		q, next := n3Queues{socket: socket}, 0
+		q, next := n3Queues{socket: socket, isOwn: always}, 0
 		for more := true; more; more = q.Backlog() {
 			for _, d := range q.Read(0, 0) {
 				if at := q.ReadAt().Add(-d.Waited); d.Data[0] != byte(next) || at != began+mono.Time(next) {
@@ -151,6 +153,16 @@ func TestAMemberThatWasPausedInATurnLeavesN3ToItsSuccessor(t *testing.T) {
 	}
 }
 
+// Bug 3104.
+func TestAMemberThatIsPausedBetweenN3sQueuesLeavesTheSecond(t *testing.T) {
+	socket := new(twoQueues)
+	socket.queues[1] = []arrival{{Datagram: udp.Datagram{Data: gtpu.AppendEchoResponse(nil, 1)}}}
+	q := n3Queues{socket: socket, isOwn: func() bool { return socket.readAt[0] == 0 }}
+	if q.Read(0, 0); len(socket.queues[1]) == 0 {
+		t.Error("it has read its successor's answer")
+	}
+}
+
 // BenchmarkN3 sends and reads a turn's uplink, with the second queue and without.
 func BenchmarkN3(b *testing.B) {
 	for _, run := range []int{1, 44} {
@@ -163,7 +175,7 @@ func BenchmarkN3(b *testing.B) {
 					if err := n3.OpenQueueFor(gtpu.Evidence()); err != nil {
 						b.Fatal(err)
 					}
-					read = (&n3Queues{socket: n3}).Read
+					read = (&n3Queues{socket: n3, isOwn: always}).Read
 				}
 				for b.Loop() {
 					for i := range perTurn {

@@ -57,7 +57,8 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	proxy.NoteUnsentTurns(store, l.awaitsLastPiece)
 	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
-	l.fromCore.socket, l.fromGNBs.socket, l.n3Queues.socket = p.core, &l.n3Queues, p.addresses.N3
+	l.n3Queues = n3Queues{socket: p.addresses.N3, isOwn: l.ownsN3}
+	l.fromCore.socket, l.fromGNBs.socket = p.core, &l.n3Queues
 	l.edge.EachLane(func(lane records.Lane, of *proxy.Proxy, n3 udp.Sender) { p.lab.Watch(lane, of, store.Lane(lane), n3) })
 	tookOver := g != nil && g.tookOver
 	if !tookOver { // a mirror's own list is of some earlier time
