@@ -61,6 +61,7 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | ec54378a: the outside check's allowances | **Stricter,** but for two new ones: a drop in the last second of an act is not judged, and nor are the missing drops of an IMS callee that only echoes. |
 | 49770506: 4,096 idle moves may be under way, not 3,072 | **Stands.** The test follows the constant, with a larger crowd. |
 | 8809bea7: a new case of slow machines has cards at 1.2 times, where the others have 1.8 | **It was eased after it had failed,** and the failure is listed as 3261. The old cases are as they were. |
+| d99d6b5c: the new `TestAHistoryHasADropJustIfItsCallHeardOne` | **It replaces no test, and is strict about false drops.** A silence may be listed from 250 ms, and must be from 500. But a quarter of its runs may miss a drop, where one in 30 does, so misses could grow severalfold unnoticed. It also lets every UE lose its session once an edge has died, which is far wider than 3187. |
 
 ## The other changes
 
@@ -81,4 +82,11 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 | d99d6b5c: the numbers about a silence | **Gated.** Its new fields are in messages of level 6. A gateway of 0.7.0 takes the longer leap for a new numbering. Numbers only rise, so no packet can come twice. |
 | 8809bea7: a beacon says that its replica is slow | **Gated,** since no node has a measure of that below level 6. |
 | 3757a66c: a successor goes on with a silent gNB's rounds | **Stands for the bill.** An answer that the predecessor had read counts as lost, and every UE is restored before a write-off. But that restoring is done in one turn, lane after lane (3426). |
-| 3104: the gate is asked before N3's second queue, and no credit is freed at Handover Required | **Stands.** A last state and a new connection still free it. |
+| a18cd508: the gate is asked before N3's second queue, and no credit is freed at Handover Required | **Stands.** A last state and a new connection still free it. |
+| bb421926: a drop is dated by its call's last frame | **Stands.** No message has changed. |
+
+## What this reading missed, and did not do
+
+4f5c566a narrowed the limit of 700 ms unbilled to a gNB that is unheard for 10 s. That is wrong for a cut that loses only the answers, as a later run with real processes showed (3451). The trial of 5b53dc01 had no call that pauses.
+
+On d19098c9, seeds 3000 to 3199 of the edge, whole-edge, conditional, gNB and upgrade simulations passed. No real process, lab scenario or node of 0.7.0 was run.
