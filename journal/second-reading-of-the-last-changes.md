@@ -87,6 +87,6 @@ These are still wide. A takeover excuses all of its 220 ms, where the limits all
 
 ## What this reading missed, and did not do
 
-4f5c566a narrowed the limit of 700 ms unbilled to a gNB that is unheard for 10 s. That is wrong for a cut that loses only the answers, as a later run with real processes showed (3451). The trial of 5b53dc01 had no call that pauses.
+3b347aab narrowed the limit of 700 ms unbilled to a gNB that is unheard for 10 s. That is wrong for a cut that loses only the answers, as a later run with real processes showed (3451). The trial of 5b53dc01 had no call that pauses.
 
 On d19098c9, seeds 3000 to 3199 of the edge, whole-edge, conditional, gNB and upgrade simulations passed. No real process, lab scenario or node of 0.7.0 was run.
