@@ -47,4 +47,5 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 - **[What the gap waits for](what-the-gap-waits-for.md)** with standard UEs, and what is left of it.
 - **[A second reading of the release](second-reading-of-the-release.md)** looked for counter-examples to its last changes.
 - **[A second reading of the changes after 1a09c4aa](second-reading-of-the-last-changes.md)** has a verdict on each, and on the judge of credit.
+- **[Tests of those changes](calls-that-pause-and-other-tests.md)** found that a takeover drops calls that pause.
 - **[The manual](manual.md) is divided by its readers' jobs.** It states each limit, and [the reasons](reasons-for-the-limits.md) are kept here. [A newcomer tried it](a-newcomers-try.md).

@@ -1150,5 +1150,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3143 | The transcript of rule 4 failed once a welcome's priority had shifted its timing, and did at seed 10 without that. Its first move's last request was still on its way when the target caught up, so the source rightly released the phone before the second move. | The test was wrong: the first move now ends first, and 60 seeds pass | `TestTranscripts` |
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
 | 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |
+| 3450 | [A takeover during a storm drops calls that are in a pause of speech](calls-that-pause-and-other-tests.md#a-takeover-drops-calls-that-pause-3450) | **Open**, not traced | None |
+| 3451 | [A short cut of N3 towards the edge leaves more downlink unbilled than the limits say](calls-that-pause-and-other-tests.md#bills-while-a-gnb-is-silent) | **Open** | None |
 | 3144 | [On a host that withheld time, `edge-deaths` billed undelivered bytes twice, and broke `single_owner` once](a-quick-takeover.md#in-turn-on-32-processors) | **Open**, not traced | None |
 | 3426 | [A successor restores all its UEs in one turn, before it writes off the rounds of a gNB that was silent](second-reading-of-the-last-changes.md#the-other-changes) | **Open.** Read in the code, and not run. The write-off could wait until all have been restored. | None |
