@@ -1128,7 +1128,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3102 | [A forwarded packet that the source could not pass on stayed billed](late-proof.md#forwarded-packets-3041) | Fixed | `TestAPacketThatTheSourceCannotPassOnIsNotBilled` |
 | 3103 | [A takeover beside a stalled gNB left up to 700 ms unbilled](late-proof.md#a-takeover-beside-a-silent-gnb) | Fixed | `TestASilentGNBCanStillProveItsPacketsToASuccessor` |
 | 3104 | [A member that was paused between N3's two queues took its successor's answers](late-proof.md#a-takeover-beside-a-silent-gnb) | Fixed; found by reading | `TestAMemberThatIsPausedBetweenN3sQueuesLeavesTheSecond` |
-| 3041 | [A source's full N3 socket loses forwarded packets, which stay billed](a-slow-edge-and-the-last-packets.md#the-wrong-bills-that-are-left) | **Open** | None |
 | 3380 | [A full edge's queue stood at 160 ms, and its newer calls had no frame at all behind it](short-queues-at-a-full-edge.md) | Fixed | `TestAQueueThatStandsIsCutShortAndOneStallLosesNothing`, `TestShedding` |
 | 3381 | [An edge ended calls for frames that a storm's signalling had cost, and halved them again before that had shown](short-queues-at-a-full-edge.md) | Fixed | `TestShedding` |
 | 3382 | [A full target refused a call only after it had been sent that call's voice, last states and repeats](short-queues-at-a-full-edge.md) | Fixed | `TestShedding` |
@@ -1151,6 +1150,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3261 | [A shard loses its leases when two slow replicas' cards stay full after calls have left them](slow-machines.md#calls-3003) | **Open** | `TestSlowMachinesEndAndRefuseNoCallInAStorm`, with 1.8 in place of 1.2 |
 | 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |
 | 3450 | [A takeover during a storm drops calls that are in a pause of speech](calls-that-pause-and-other-tests.md#a-takeover-drops-calls-that-pause-3450) | **Open**, not traced | None |
-| 3451 | [A short cut of N3 towards the edge leaves more downlink unbilled than the limits say](calls-that-pause-and-other-tests.md#bills-while-a-gnb-is-silent) | **Open** | None |
+| 3451 | [A short cut of N3 towards the edge leaves more downlink unbilled than the limits say](calls-that-pause-and-other-tests.md#bills-while-a-gnb-is-silent) | The limits' row had been narrowed wrongly, and is restored: no core can tell a lost answer from a lost request | None |
 | 3144 | [On a host that withheld time, `edge-deaths` billed undelivered bytes twice, and broke `single_owner` once](a-quick-takeover.md#in-turn-on-32-processors) | **Open**, not traced | None |
 | 3426 | [A successor restores all its UEs in one turn, before it writes off the rounds of a gNB that was silent](second-reading-of-the-last-changes.md#the-other-changes) | **Open.** Read in the code, and not run. The write-off could wait until all have been restored. | None |

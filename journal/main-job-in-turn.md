@@ -19,3 +19,18 @@ In `bench/frames` the two builds' ranges overlap. The first version, 77f6e4e, wa
 [Performance](../docs/performance.md#standard-ues) has 53e0348e and 546f4464 in turn. 546f4464 is f6874468 with a new `default.pgo`, merged from `standard-storm` and `one-storm` with 10,000 phones each. Its edges took 80 to 84 processor-seconds, where f6874468's had taken 90 to 99 on another host. The lab and 0.7.0 were also faster on this host, and the profile was not timed alone, so that is not all its gain.
 
 An earlier turn had e3895d9a, with seeds 9701 to 9703. Its p99.9 was 67, 84 and 57 ms against 71, 86 and 228, and its edges took 104 to 112 s against 79 to 84.
+
+## After the work on slow edges and takeovers
+
+[Performance](../docs/performance.md#standard-ues) now has 53e0348e and 9eca890c in turn. 546f4464 had had a p99.9 of 49, 50 and 52 ms, and its edges 80 to 84 s, against 0.7.0's 76 to 80.
+**So the quiet storm has gained nothing since.** Its edges took 1.05 to 1.14 times 0.7.0's time, where they had taken 1.0 to 1.1. Cheaper [packets](a-frames-steps.md) and [procedures](cheap-procedures.md#fewer-copies-and-less-garbage) had each seemed to gain 4 to 11% in their own pairs. The fixes that landed beside them were not timed, and the profile had gone stale.
+
+A new `default.pgo`, by itself, in turn with a18cd508. It merges the edges' and nodes' profiles of `standard-storm`, and of `one-storm` with 10,000 phones. No call dropped.
+
+| seed | edges, s | nodes, s | the lab, s | gap: median; p99.9, ms |
+|---|---|---|---|---|
+| 14401 | 89.7, then 80.0 | 94.8, then 88.5 | 61.4, then 59.3 | 24.1; 62, then 21.3; 68 |
+| 14402 | 89.9, then 84.0 | 96.7, then 92.0 | 64.3, then 61.7 | 20.8; 50, then 21.5; 50 |
+| 14403 | 84.5, then 81.7 | 92.2, then 89.7 | 61.1, then 60.0 | 20.2; 53, then 21.2; 51 |
+
+That is 7% at edges and 5% at nodes, and nothing in the gap. Three of those nine quiet runs had a p99.9 of 62 to 75 ms, where eight of 1a09c4aa had had 50 to 58. That may be a regression, and is not traced.

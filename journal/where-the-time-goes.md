@@ -83,6 +83,47 @@ So nearly all of the kernel's time is sending and receiving. No function outside
 
 **What stands in the way** of twice the floor: the sockets alone take twice the edges' whole floor, and the rest is spread too thinly for any one change. On one machine none of that delays a call, since no processor is full.
 
+### After the work on slow edges
+
+At a18cd508, on 12 Intel processors, while other checks used the rest of that machine. So its times cannot be compared with the first table's.
+
+standard-storm.yaml, seed 14303. Hosts: 1. Processors: 12. Verdict: fail. Calls dropped: 0 of 2625. Gap: 19.3 ms, and 50.1 at its p99.9. Longest storm: 7.3 s.
+Processor-seconds in 34 s: edges 66, for a floor of 7.8; nodes 77, for a floor of 12.1; the lab 45.
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | staging 2 | N2 handovers 2 | idle moves 2 | paging 2 | bills |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Begins at, s | -7.2 | -1.0 | 4.0 | 4.0 | 14.0 | 4.0 | 19.0 | 19.0 | 29.0 | 34.0 |
+| Units | 24748 | 75000 | 6458 | 18290 | 19688 | 74958 | 7579 | 17169 | 19675 |  |
+| **Limit,** s | 0.07 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 1.9/4.2/5.6 | 1.4/1.8/2.2 | 2.0/3.2/7.1 | 5.5/6.9/7.3 | 2.1/3.7/4.1 | 5.9/8.3/8.9 | 1.7/3.1/7.2 | 5.5/6.9/7.3 | 2.1/3.7/4.1 |  |
+| **Machines done:** half/90%/last, s | 5.6/5.6/5.6 of 7 | 2.2/2.2/2.2 of 3 | 7.1/7.1/7.1 of 9 | 7.3/7.3/7.3 of 9 | 4.1/4.1/4.1 of 4 | 8.7/8.9/8.9 of 6 | 7.2/7.2/7.2 of 14 | 7.3/7.3/7.3 of 14 | 4.1/4.1/4.1 of 6 | 6.0/12.6/12.6 of 12 |
+| One request: typical/slowest 1%, ms | 525/1968 |  | 38/52 | 15/23 | 81/92 |  | 38/259 | 14/28 | 80/99 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 30/8/3/0/59 | 27/6/0/0/67 | 37/9/1/0/52 | 37/9/1/0/52 | 31/7/0/0/62 | 35/9/1/0/55 | 39/11/1/0/50 | 38/11/1/0/50 | 33/8/0/0/58 | 8/2/0/0/90 |
+| Edges, processors: computing/kernel/disk/queued | 1.0/0.2/0.0/0.1 | 1.4/0.2/0.0/0.0 | 2.0/0.4/0.0/0.2 | 2.0/0.4/0.0/0.2 | 1.7/0.3/0.0/0.1 | 1.8/0.3/0.0/0.1 | 2.1/0.4/0.0/0.2 | 2.1/0.4/0.0/0.2 | 1.7/0.3/0.0/0.1 | 0.2/0.1/0.0/0.0 |
+| Nodes, likewise | 1.7/0.6/0.5/0.3 | 1.6/0.4/0.1/0.1 | 2.1/0.6/0.1/0.3 | 2.1/0.6/0.1/0.3 | 1.4/0.4/0.0/0.1 | 2.0/0.5/0.1/0.3 | 2.1/0.7/0.3/0.4 | 2.1/0.7/0.3/0.4 | 1.6/0.5/0.1/0.2 | 0.6/0.2/0.0/0.0 |
+| The lab and its gateways, likewise | 1.3/0.2/0.0/0.1 | 1.0/0.2/0.0/0.1 | 1.2/0.4/0.0/0.2 | 1.2/0.4/0.0/0.2 | 1.4/0.3/0.0/0.1 | 1.1/0.3/0.0/0.1 | 1.1/0.4/0.0/0.2 | 1.1/0.4/0.0/0.2 | 1.5/0.3/0.0/0.1 | 0.2/0.1/0.0/0.0 |
+| Busiest edge, %: processor/its top thread/asleep | 87/42/40 | 115/39/41 | 128/56/19 | 127/56/18 | 144/59/32 | 123/53/21 | 104/52/22 | 104/52/22 | 123/49/22 | 7/4/93 |
+| Busiest node, likewise | 31/16/76 | 29/19/39 | 38/24/68 | 38/24/68 | 30/21/70 | 37/24/61 | 27/12/65 | 27/12/65 | 27/19/76 | 11/4/89 |
+| **The last,** and why | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: cut | no tail: cut | no tail: waiting | ground-1.0.2: waiting |
+
+| 5442 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 19.3 | 41.0 | 54.0 |
+| Downlink: last frame until the UE leaves | 4.1 | 9.5 | 14.2 |
+| Retune | 19.4 | 15.3 | 16.7 |
+| Retuned until the target commits | 6.4 | 10.4 | 18.2 |
+| Downlink: commit until the first frame | 7.8 | 6.8 | 7.7 |
+| Uplink: the frames' phase, and a longer path | 0.3 | 4.8 | 4.5 |
+| A silence at another time, or an unfinished move | 1.2 | 14.2 | 12.8 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 3% | 36% | 33% |
+| Between two UEs | 0% | 64% | 50% |
+| To a ground core | 0% | 33% | 67% |
+| As a fault struck | 12% | 4% | 0% |
+| Stolen from its host just then | 0% | 0% | 0% |
+
+The picture is the same: half of even these processors are idle, and no phase has a tail. Edges take 8.4 times their floor, and nodes 6.3. [What a frame causes](a-frames-steps.md#what-stands-in-the-way) splits the edges' time: if frames were free in the lanes, three quarters of it would remain.
+
 ## Many machines
 
 ### The pilot
