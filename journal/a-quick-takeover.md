@@ -86,6 +86,8 @@ That is what a UE has if it leaves just as its source dies: the target's 100 ms,
 
 On 12 processors of another machine the scenario passed three seeds, 31401 to 31403, with 245, 216 and 232 ms. Each had a later commit than the one before.
 
+[Five later runs](verdicts-of-the-release.md#after-the-last-change-of-code) dropped no call, and one missed the bound by 3 ms.
+
 ## A restart in place (1830, 947)
 
 The lab's edges are all pairs, so both members were killed, twice, with 20,000 UEs and 2,100 calls.

@@ -25,6 +25,8 @@ A row with a number has gone from here if [faults.md](faults.md) has it as fixed
 
 ## Seen and not traced
 
+On crowded processors, OpenAirInterface's UE [once had a gap of 1.8 s, and once was not paged](verdicts-of-the-release.md#after-the-last-change-of-code).
+
 These cost time or packets. "Only read" means that no test shows it. The others have mostly not been tried again.
 
 | bug | fault |

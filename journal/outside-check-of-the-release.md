@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed what the brief and the manual promise, recorded what clients sent and got while things failed, and judged the record. Every verdict here is model-labelled.
 
-**The full run was of 546f4464,** for 629 s, with 2.3 million packets and 10,789 handovers. It flagged no dropped call, and no wrong bill, credit, text, address or bar. The model agreed in all 1,441 rounds of credit, and in 1,320 to the byte.
+**[The last run](#the-last-run) flagged only histories.** The tables before it are of the first full run, **of 546f4464,** for 629 s, with 2.3 million packets and 10,789 handovers. It flagged no dropped call, and no wrong bill, credit, text, address or bar. The model agreed in all 1,441 rounds of credit, and in 1,320 to the byte.
 It flagged two histories, 2872 and 2874, so the check exits 1. Fixes landed after it began, among them 2873, 3002, 3021 and 3040. After them there was time only for 120 s, on 045e8eb1, with 14 faults and no restore (`--seed 8 --seconds 90 --no-restore`). That too flagged only histories: 2872 for two calls, and 2875.
 
 The run took 12.5 minutes, of which 1.5 were the build. Its processors were 42% busy, and stalled in 7 of its seconds, which excused no call's silence.
@@ -179,6 +179,21 @@ Each took about 635 s, with 98 to 111 faults. None flagged a bill, credit, a tex
 | 24 | All of it, on the main line just before da5c0dda | 0 of 76 | 4 of 124, of two UEs (3188) | None |
 
 The first three still judged such callees. Each of the four runs exits 1 under these rules.
+
+## The last run
+
+It was of a18cd508, after the last change of code, with seed 31: 630 s, 98 faults, 2.3 million packets and 11,123 handovers. The recorder never stalled. **It exits 1,** by two of its 73 rules.
+
+| rule | cases | flagged |
+|---|--:|--:|
+| A call, an emergency call or an IMS call is never silent for 300 ms | 858 | 0 |
+| Each part of the credit is the model's | 1,488 | 0 |
+| Every other rule of packets, bills, credit, texts, addresses and bars | | 0 |
+| A history has each drop of over half a second | 128 | **4** |
+| It has no drop that nobody heard | 79 | **3** |
+
+The four are both ways of two UEs, each with a takeover while a plane was cut off (3188). The three all came as both members of an edge were killed (3062). One of them was a second line for a true drop, dated 1.6 s after the first.
+bb421926 had changed how such drops are dated, and seed 24 had none before it. So it is the first suspect.
 
 ## Not judged
 

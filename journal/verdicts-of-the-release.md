@@ -112,6 +112,24 @@ The other runs that were asked for had been made, once each and on earlier commi
 | 878626ab | Stands. A connection that is spared is found by the next sweep. |
 | 2ee102b1 | Stands. A frame that the UE has heard, and that its gNB forwards all the same, goes unbilled if it comes back late. |
 
+## After the last change of code
+
+These ran side by side, once each, on a18cd508. The scenarios had twelve processors.
+
+| what | verdict |
+|---|---|
+| `edge-deaths`, seeds 14311 and 14315 to 14318 | **Four pass.** 14316 had a silence of 253 ms, where 250 are allowed. None dropped a call or broke a promise. |
+| `standard-staging`, seed 14314 | Passed |
+| `quick-storm`, seed 14313 | **Failed** only its p99.9, with 59 ms. It took 2.3 s, and dropped no call. |
+| `conditional-storm`, seed 14312 | **Failed** only its p99.9, with 81 ms |
+| The audit's `upgrade`, seed 14320 | Passed |
+| Its `edges` and `edge_cores`, seeds 14101 and 14102, on 9eca890c | All four passed. |
+| UERANSIM through three restarts of its edge and a page, and PacketRusher's twenty handovers | Right |
+| OpenAirInterface's three handovers, beside those two guests on five processors | **One run of three was right.** One had a gap of 1,825 ms, and lost a packet that was billed. In one the UE was not paged. Neither is traced, and their logs are lost. |
+| The same on four to six processors of its own | Nine runs of nine were right, with gaps of 137 to 163 ms. |
+
+Neither all the outside cases, nor the 20,000 seeds, nor the audit's other schedules were run again.
+
 ## Not run
 
 - Case 88, `ring-node-dies`, which needs 16 processors; any control; and the cases of PacketRusher and of 1821.
