@@ -1096,6 +1096,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
 | 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit). In the rig, one that answered its page and moved within the next 15 ms never heard the refusal, and waited 16 s. No UE confirms a refusal, so word from the edge that sent it would not help. That fits the audit's UE, but is not shown to be its cause. One that moved just after its new registration took 15 s, and one that left a served connection unannounced took 41 s, as it does with no fault | Fixed: one that has answered is paged again after 1, 6 and 36 s, behind all that have not. `edges` has since passed once with seed 8104 | `TestAUEThatLeavesBeforeItIsToldOfItsLostSessionIsSoonPagedAgain` |
 | 2873 | An SMS came again if its UE deregistered just after a takeover or a handover. A successor or a target told the home of an RP-ACK only once it had been sent the letter again, and knew nothing of one that its predecessor was still repeating. | Fixed: the UE's context says how many parts the letter has, and the phone's state has the RP-ACK that is not yet logged | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover` |
+| 3063 | A gateway node that failed within 5 s of joining could be shown as `not joined`, with no warning. An anchor noted who had joined only as it made a status. `TestPhonesLeaveAGatewayNodeThatHasNoWayOut` failed so once in CI, on 6e9eefd8; the cause was read in the code. | Fixed: the mesh remembers who has been ready | `TestAPeerThatWasReadyIsKnownToHaveJoined`, `TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes` |
 | 3062 | [Three drops in histories were not heard, each as both members of an edge were killed](outside-check-of-the-release.md#the-last-run) | **Open**; not traced | None |
 | 3061 | [A history had a drop of 310 ms that nobody heard](outside-check-of-the-release.md#the-repeat-that-failed), at a gateway's pause beside a takeover. The simulation showed one of 316 ms: the gateway had counted its own pause. | [Fixed](what-a-witness-of-a-drop-knows.md) | `TestAGatewayListsNoDropThatItHasNotWitnessed` |
 | 3181 | A successor's leap in the numbers was taken for a loss, so a pause between two calls became a drop | [Fixed](what-a-witness-of-a-drop-knows.md): a leap is too long to be a loss | The same |

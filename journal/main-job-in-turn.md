@@ -33,4 +33,14 @@ A new `default.pgo`, by itself, in turn with a18cd508. It merges the edges' and 
 | 14402 | 89.9, then 84.0 | 96.7, then 92.0 | 64.3, then 61.7 | 20.8; 50, then 21.5; 50 |
 | 14403 | 84.5, then 81.7 | 92.2, then 89.7 | 61.1, then 60.0 | 20.2; 53, then 21.2; 51 |
 
-That is 7% at edges and 5% at nodes, and nothing in the gap. Three of those nine quiet runs had a p99.9 of 62 to 75 ms, where eight of 1a09c4aa had had 50 to 58. That may be a regression, and is not traced.
+That is 7% at edges and 5% at nodes, and nothing in the gap. Three of those nine quiet runs had a p99.9 of 62 to 75 ms, where eight of 1a09c4aa had had 50 to 58. That looked like a regression, so 1a09c4aa and 6e9eefd8 ran in turn, with seeds 14501 to 14507. No call dropped, and every promise held.
+
+| | 1a09c4aa | 6e9eefd8 |
+|---|---|---|
+| Gap's p99.9, ms | 52, 51, 53, 58, 51, 56, 52 | 53, 50, 60, 46, 49, 50, 50 |
+| Its median, ms | 20 to 24 | 20 to 22 |
+| Edges, s | 83 to 94, with a median of 88 | 78 to 90, with a median of 83 |
+| Nodes, s | 88 to 99 | 87 to 98 |
+| Edges' peak memory, GiB | 3.6 to 3.7 | 4.1 to 4.4 |
+
+So no regression shows, and no gain beyond the runs' spread. Edges need a sixth more memory.

@@ -182,7 +182,7 @@ The first three still judged such callees. Each of the four runs exits 1 under t
 
 ## The last run
 
-It was of a18cd508, after the last change of code, with seed 31: 630 s, 98 faults, 2.3 million packets and 11,123 handovers. The recorder never stalled. **It exits 1,** by two of its 73 rules.
+It was of a18cd508, after the last change of code but for 3063's, with seed 31: 630 s, 98 faults, 2.3 million packets and 11,123 handovers. The recorder never stalled. **It exits 1,** by two of its 73 rules.
 
 | rule | cases | flagged |
 |---|--:|--:|

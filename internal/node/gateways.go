@@ -84,7 +84,7 @@ func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 			continue
 		}
 		node := admin.GatewayNode{Gateway: id, Up: heard[id.Core()].Hears(id)}
-		if node.Up && !slices.Contains(known.joined, id) {
+		if heard[id.Core()].HasHeard(id) && !slices.Contains(known.joined, id) {
 			known.joined = append(known.joined, id)
 		}
 		node.Joined = slices.Contains(known.joined, id)

@@ -27,6 +27,8 @@ func TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes(t *testing
 		want  string
 		links []admin.Link
 	}{
+		{"[]", []admin.Link{{Core: 3, Up: true, Heard: 0b10}}},
+		{"[gateway_down]", []admin.Link{{Core: 3, Up: true, Heard: 0b10, Joined: 0b11}}}, // it came and went between two statuses (3063)
 		{"[]", []admin.Link{{Core: 2}, {Core: 3, Up: true, Heard: 0b11}}},
 		{"[gateway_down]", []admin.Link{{Core: 3, Up: true, Heard: 0b10}}},
 		{"[gateway_down gateway_down]", []admin.Link{{Core: 3}, {Core: 4, Up: true, Heard: 1}}},

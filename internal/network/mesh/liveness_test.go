@@ -48,6 +48,17 @@ func TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown(t *testing.T) 
 	expect("a second after its death", false, false)
 }
 
+// Bug 3063.
+func TestAPeerThatWasReadyIsKnownToHaveJoined(t *testing.T) {
+	n, _ := busyPlane(t, 1, 3, 3)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+	b.SetReady(false)
+	n.run(time.Second)
+	if s := a.shard(b.id.Shard()); s.reached()&1 != 0 || s.joined&1 == 0 {
+		t.Errorf("replicas %03b are reached, and %03b have joined", s.reached(), s.joined)
+	}
+}
+
 func TestAReturningReplicaIsNotPickedUntilItIsReady(t *testing.T) {
 	returns := map[string]func(d *node){
 		"restart": func(d *node) { d.kill(); d.net.run(time.Second); d.start(false) },

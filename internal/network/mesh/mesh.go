@@ -396,8 +396,8 @@ type Link struct {
 	Core session.CoreID
 	Up   bool
 	Via  session.CoreID // the first core of a detour, or zero if direct
-	// Heard has a bit for each node of a gateway core that is reached, and ready.
-	Heard uint8
+	// Heard has a bit for each node of a gateway core that is reached, and ready. Joined has one for each that has ever been.
+	Heard, Joined uint8
 }
 
 // Links describes the way to each other core that this node talks to, in order of core.
@@ -421,7 +421,7 @@ func (m *Mesh) Links(now mono.Time) []Link {
 			link.Via = best.table.primary.via[0].Core()
 		}
 		if m.chart.is(best.id, federation.Gateway) {
-			link.Heard = best.shard.reached()
+			link.Heard, link.Joined = best.shard.reached(), best.shard.joined
 		}
 		links = append(links, link)
 	}

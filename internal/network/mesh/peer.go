@@ -57,6 +57,7 @@ type shard struct {
 	choice    [federation.MaxReplicas]session.NodeID // by preferred replica
 	peers     [federation.MaxReplicas]*peer
 	search    search
+	joined    uint8 // a bit for each replica that has ever been up and ready
 }
 
 func (m *Mesh) shard(id session.ShardID) *shard {
@@ -265,6 +266,7 @@ func (m *Mesh) Reachable(id session.NodeID) bool {
 
 // choose works out Pick's answers for a shard whose replicas have changed.
 func (m *Mesh) choose(s *shard) {
+	s.joined |= s.reached()
 	var latest mono.Time
 	for _, p := range s.peers[:s.replicas] {
 		if p != nil && p.ready {

@@ -16,7 +16,7 @@ func (l *PacketLoop) publish() {
 	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns, "datagrams_swamped": l.swamped}, Doubtful: l.mesh.Doubts(l.now)}
 	l.counters(st.Counters)
 	for _, link := range l.mesh.Links(l.now) {
-		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
+		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard, Joined: link.Joined})
 	}
 	for replica := range l.replicas {
 		st.ReplicasUp = append(st.ReplicasUp, l.mesh.Reachable(l.self.Shard().Node(replica)))

@@ -163,10 +163,17 @@ type Link struct {
 	Foreseen bool `json:"foreseen,omitempty"`
 	// Heard has a bit for each node of a gateway core that is reached.
 	Heard uint8 `json:"-"`
+	// Joined has one for each that has been, however briefly.
+	Joined uint8 `json:"-"`
 }
 
 // Hears reports whether a node of the gateway core is reached.
 func (l Link) Hears(gateway session.NodeID) bool { return l.Heard>>gateway.Replica()&1 != 0 }
+
+// HasHeard reports whether such a node is reached, or has been.
+func (l Link) HasHeard(gateway session.NodeID) bool {
+	return (l.Heard|l.Joined)>>gateway.Replica()&1 != 0
+}
 
 // GatewayNode says whether an anchor hears a gateway node.
 type GatewayNode struct {
