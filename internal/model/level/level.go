@@ -15,10 +15,11 @@ const (
 	V4 Level = 4
 	V5 Level = 5
 	V6 Level = 6
+	V7 Level = 7
 
 	Oldest   = V3 // every shard's log starts here, and its first leader raises it
-	Previous = V5 // the newest that the last release speaks
-	Newest   = V6
+	Previous = V6 // the newest that the last release speaks
+	Newest   = V7
 
 	// OfPhones is the last level that changed what a native phone does. Its file states no higher one,
 	// since a phone refuses a file whose level it does not speak.

@@ -10,7 +10,7 @@ import (
 )
 
 // Commit is the last release.
-const Commit = "53e0348ed88e8b5b961280be29a462fa33afc318"
+const Commit = "804c3ead79ce8ad36d7b1323f85fc3c1d872175f"
 
 // Binary builds that release from the repository's history. $BATON_PREVIOUS names a binary to use instead.
 // With neither, as in a shallow clone, the test is skipped.
