@@ -46,8 +46,9 @@ const (
 	activePatience = 30 * time.Millisecond
 	// An answer of the mirror's is fresh for freshFor after what it answers was sent. So the active member stops before any successor starts.
 	freshFor = MirrorPatience * 9 / 10
-	// giveUpAfter is how long a member hears its witnesses, and gets no verdict, before it gives up its records.
-	giveUpAfter = 10 * time.Second
+	// GiveUpAfter is how long records are waited for: by a member that has none, while nobody hears the other, and by one that has
+	// some, while its witnesses give no verdict. An edge of one member that was away for so long would have lost its gNBs.
+	GiveUpAfter = 15 * time.Second
 )
 
 // Role is what a member is to its edge.
@@ -102,6 +103,7 @@ type Member struct {
 	claims   bool
 	stuck    time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
 	lost     bool          // they have refused it, while it serves: see lose
+	awaited  time.Duration // for how long they have not heard the other member, while this one has had no records
 
 	link   link
 	panel  panel
@@ -128,7 +130,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
 	m.active.postedAt = now
 	if cfg.Last != nil {
-		m.stalls, m.deposed = cfg.Last.stalls, cfg.Last.lastWord()
+		m.stalls, m.deposed, m.awaited = cfg.Last.stalls, cfg.Last.lastWord(), cfg.Last.awaited
 	}
 	return m, nil
 }
@@ -230,6 +232,9 @@ func (m *Member) advance(now mono.Time) {
 	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
 		m.stuck += ran
 	}
+	if m.hasLeave() {
+		m.awaited += ran
+	}
 }
 
 func (m *Member) hearPartner(d udp.Datagram) {
@@ -245,6 +250,9 @@ func (m *Member) hearPartner(d udp.Datagram) {
 	case fresh:
 	}
 	m.lastPiece.hear(m.link.partner.deposed)
+	if !m.begins() {
+		m.awaited = 0
+	}
 	switch p := &m.link.partner; {
 	case !m.seat.serves:
 		m.hearAsMirror(p, data, m.now.Add(-d.Waited))
@@ -282,7 +290,7 @@ func (m *Member) Flush(now mono.Time) (next mono.Time) {
 		next = m.watchActive()
 	case Empty, Copying:
 	}
-	if m.claims && m.stuck >= giveUpAfter {
+	if m.claims && m.stuck >= GiveUpAfter {
 		m.giveUp()
 		return now
 	}
@@ -349,6 +357,7 @@ func (m *Member) lose() {
 }
 
 func (m *Member) giveUp() {
+	m.awaited = m.stuck
 	if m.seat.serves {
 		m.stepDown("the witnesses have forgotten its pairing or given it away, so the other member may have gone on")
 	} else {
@@ -370,7 +379,7 @@ func (m *Member) goOnAlone() {
 	if m.role() == Active && m.claims {
 		m.active.pairAt = m.now.Add(pairAgainAfter)
 	}
-	m.seat.serves, m.resuming, m.mirror = true, false, mirror{}
+	m.seat.serves, m.resuming, m.mirror, m.awaited = true, false, mirror{}, 0
 	m.active.wantsOut, m.active.postedAt = false, m.now
 	m.leavePairing()
 }

@@ -163,8 +163,27 @@ func TestAnEmptyMemberBeginsOnlyOnceTheOtherIsSurelyAway(t *testing.T) {
 	active, mirror := y.awaitPair(ms)
 	active.Die(time.Hour)
 	mirror.Die(ms)
-	if y.run(2200 * ms); mirror.Role() != pair.Alone || len(y.lineages) != 2 {
+	if y.run(pair.GiveUpAfter + 200*ms); mirror.Role() != pair.Alone || len(y.lineages) != 2 {
 		t.Errorf("the one that is left is %v", mirror.Role())
+	}
+}
+
+// Bug 4030.
+func TestAMemberWithNoRecordsWaitsForOneThatHasStalled(t *testing.T) {
+	for name, leave := range map[string]func(*pairtest.Machine, time.Duration){"killed": (*pairtest.Machine).Kill, "paused": (*pairtest.Machine).Pause, "cut off": (*pairtest.Machine).Cut} {
+		t.Run(name, func(t *testing.T) {
+			y := settledToy(t, 5)
+			for range 2 {
+				active, mirror := y.awaitPair(time.Second)
+				mirror.Die(200 * ms)
+				y.run(100 * ms)
+				leave(active, 12*time.Second)
+				y.run(12 * time.Second)
+			}
+			y.awaitPair(time.Second)
+			y.run(10 * ms)
+			y.requireUnharmed(12100 * ms)
+		})
 	}
 }
 
@@ -219,7 +238,7 @@ func TestNobodyTakesOverWhenBothMembersLoseTheirCoreForAMoment(t *testing.T) {
 
 // Faults 2400 and 2406.
 func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T) {
-	const away = 5 * time.Second
+	const away = pair.GiveUpAfter + 3*time.Second
 	for name, leave := range map[string]func(*pairtest.Machine, time.Duration){"stopped": (*pairtest.Machine).Kill, "paused": (*pairtest.Machine).Pause, "cut off": (*pairtest.Machine).Cut} {
 		t.Run(name, func(t *testing.T) {
 			y := settledToy(t, 6)

@@ -83,6 +83,16 @@ func (m *Member) begins() bool {
 	return m.role() < Mirror && (!m.link.hears(m.now) || m.link.partner.role < Mirror)
 }
 
+// hasLeave reports whether most witnesses say that the other member is away, or has no records either.
+func (m *Member) hasLeave() bool {
+	return m.begins() && m.panel.most(m.now, m.witnesses(), func(a *witness.Answer) bool { return a.MayBegin })
+}
+
+// mayBegin has a member wait for one that it does not hear, since that may only have stalled with every UE's records.
+func (m *Member) mayBegin() bool {
+	return m.hasLeave() && (m.link.hears(m.now) || m.topology.Partner(m.self) == 0 || m.awaited >= GiveUpAfter-witness.Quiet)
+}
+
 func (m *Member) askWitnesses() (next mono.Time) {
 	p := &m.panel
 	if m.now < p.askAt {
@@ -148,7 +158,9 @@ func (m *Member) hearWitness(datagram []byte) {
 	case m.claims && a.Claim == m.seat.terms.id && a.Verdict != witness.Undecided:
 		p.verdicts[from.Replica()] = a.Verdict
 		m.countVerdicts()
-	case m.begins() && p.most(m.now, m.witnesses(), func(a *witness.Answer) bool { return a.MayBegin }):
+	case p.most(m.now, m.witnesses(), func(a *witness.Answer) bool { return a.Begins && !a.MayBegin }):
+		m.awaited = 0
+	case m.mayBegin():
 		m.begin(slices.MaxFunc(p.answers[:], func(a, b witness.Answer) int { return cmp.Compare(a.Highest, b.Highest) }).Highest)
 	}
 }

@@ -54,11 +54,13 @@ func Open(seatMemory, recordMemory records.Memory, lanes ...records.Memory) *rec
 	return records.Open(recordMemory, lanes...)
 }
 
-// open takes the last process's seat, unless the records that it speaks of have been wiped.
+// open takes the last process's seat, unless the records that it speaks of have been wiped. A release holds even then.
 func (s *seat) open(m records.Memory, store *records.Store) {
 	kept := records.Open(m)
-	if wire.Decode(kept.Get(records.Origin, 0), s) != nil || store.Get(records.Origin, 0) == nil {
+	if wire.Decode(kept.Get(records.Origin, 0), s) != nil {
 		*s = seat{}
+	} else if store.Get(records.Origin, 0) == nil {
+		*s = seat{released: s.released}
 	}
 	s.memory = kept
 	s.save()
