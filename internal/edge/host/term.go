@@ -88,11 +88,14 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	if g != nil {
 		g.yield()
 	}
-	if !p.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
+	if !l.outlivesProcess() || !errors.Is(context.Cause(ctx), ErrRestart) {
 		l.save()
 	}
 	return l.end(context.Cause(ctx))
 }
+
+// outlivesProcess reports whether a next process would find its records.
+func (l *loop) outlivesProcess() bool { return l.keepsUEs && !l.records.Spilled() }
 
 // end follows the last turn, and says what the process leaves.
 func (l *loop) end(cause error) error {
@@ -108,7 +111,7 @@ func (l *loop) end(cause error) error {
 		return l.addresses.Leave()
 	}
 	retired := l.topology.EdgeOf(l.self) == nil
-	l.parting = l.closeN2(l.keepsUEs && !errors.Is(cause, ErrForGood) && !retired)
+	l.parting = l.closeN2(l.outlivesProcess() && !errors.Is(cause, ErrForGood) && !retired)
 	l.leavesRecords = l.edge.Status().Registered > 0 && !retired || !l.edge.Saved() || l.parting.Awaited
 	return nil
 }
