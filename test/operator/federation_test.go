@@ -159,10 +159,14 @@ func (s *site) topology() *federation.Topology {
 }
 
 // signal sends a signal to a node that this site started.
-func (s *site) signal(node string, signal syscall.Signal) {
+func (s *site) pidOf(node string) int {
 	pid, err := strconv.Atoi(strings.TrimSpace(read(s.t, filepath.Join(s.dir, "run", node+".pid"))))
 	must(s.t, err)
-	proctest.Signal(s.t, pid, signal)
+	return pid
+}
+
+func (s *site) signal(node string, signal syscall.Signal) {
+	proctest.Signal(s.t, s.pidOf(node), signal)
 }
 
 func (s *site) imsi(i int) string { return imsiOf(s.topology(), i) }

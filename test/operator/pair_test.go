@@ -11,8 +11,11 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"baton/internal/model/federation"
 	"baton/internal/operator/deploy"
+	"baton/internal/verify/nr"
 )
 
 var members = [2]string{"edge-1.0.0", "edge-1.0.1"}
@@ -172,4 +175,52 @@ func TestAnEdgeIsGivenAMirrorAndLosesIt(t *testing.T) {
 	c.checkSessionsKept()
 	s.ok("credentials", "revoke", members[1])
 	s.shows(`edge-1.0.0 +plane-1 +silent`)
+}
+
+// Bug 4032. The second member has served, and the first is the one to begin afresh.
+func TestAPairThatHasLostItsMemoryPagesItsIdleUEs(t *testing.T) {
+	t.Parallel()
+	s := startWithEdgesOf(newSite(t), 1, 1, "--mirror")
+	s.paired()
+	s.ok("down", members[0])
+	a := s.air()
+	g := a.tower(1)
+	c := a.calls(2, g)
+	c.awaitAll("every UE is idle", func(u *nr.UE) bool {
+		if u.Connected() {
+			g.Release(u)
+		}
+		return !u.Connected()
+	})
+	s.ok("up", members[0])
+	eventually(t, func() error {
+		lists, _ := filepath.Glob(filepath.Join(s.dir, "*", "edge-1.0.?", "tmsis")) // the pattern is well formed
+		if len(lists) != 2 || read(t, lists[0]) != read(t, lists[1]) {
+			return fmt.Errorf("the members' lists differ: %v", lists)
+		}
+		return nil
+	})
+	for _, member := range members {
+		s.signal(member, syscall.SIGKILL)
+		s.forgetMemory(member)
+	}
+	s.upAgain(members[:]...)
+	a.await("the association has ended", func() bool { return g.ended != nil })
+	a.connect(g)
+	c.awaitAll("every UE is paged, and registers again", func(u *nr.UE) bool { return u.Registrations > 1 })
+}
+
+// Bug 4017. A limit on the size of files does to an edge what a full /dev/shm does.
+func TestAnEdgeThatHasOutgrownItsSharedMemorySavesItsCountsAsItRestarts(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	must(t, unix.Prlimit(s.pidOf(members[0]), unix.RLIMIT_FSIZE, new(unix.Rlimit), nil))
+	a := s.air()
+	g := a.tower(1)
+	c := a.calls(8, g)
+	c.talk()
+	s.shows("/dev/shm is full")
+	s.ok("restart", "edge-1")
+	c.awaitExactBills()
+	a.await("the association is shut down in order", func() bool { return errors.Is(g.ended, io.EOF) })
 }

@@ -234,6 +234,9 @@ func (g *gate) show(now mono.Time) {
 	g.standing.Store(s)
 	if served := last != nil && last.role.Serves(); !s.role.Serves() && !served {
 		g.takeDocuments()
+		if s.role == pair.Mirror || s.role == pair.Copying {
+			g.names.follow(g.store)
+		}
 		g.Health.mirrored.Store(int64(g.store.Bytes()))
 	} else if !served {
 		g.Health.mirrored.Store(0)

@@ -68,7 +68,6 @@ type process struct {
 	files     *gossip.Follower
 	latest    atomic.Pointer[federation.Topology]
 	names     *nameStore // or nil
-	lastNames []byte     // of the last process, until they are used
 
 	recordMemory, seatMemory records.Memory
 	laneMemories             []records.Memory
@@ -97,7 +96,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	}
 	closeMemories := p.openMemories()
 	defer func() { err = errors.Join(err, closeMemories()) }()
-	if p.names, p.lastNames, err = openNameStore(e.DataDir, e.Log); err != nil {
+	if p.names, err = openNameStore(e.DataDir, e.Log); err != nil {
 		warnOfNames(e.Log, err)
 	} else {
 		defer p.names.close()

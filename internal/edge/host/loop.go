@@ -58,6 +58,8 @@ type loop struct {
 	shown *standing // in its last report
 
 	awaitsLastPiece bool
+	namesMirrored   bool
+	mirrorNamesAt   mono.Time
 
 	front     *front.Front
 	n2Backlog bool

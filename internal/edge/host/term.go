@@ -35,7 +35,7 @@ const (
 func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
 	began := mono.Now()
 	p.Health.catchesUpUntil.Store(int64(began.Add(catchUpFor)))
-	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
+	l := &loop{process: p, gate: g, records: store, namesMirrored: true, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
 	processors := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1) // the last sends what they have made
 	l.crew = newCrew(min(processors, records.Lanes) - 1)
 	defer l.crew.dismiss()
@@ -62,9 +62,8 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	l.edge.EachLane(func(lane records.Lane, of *proxy.Proxy, n3 udp.Sender) { p.lab.Watch(lane, of, store.Lane(lane), n3) })
 	tookOver := g != nil && g.tookOver
 	if !tookOver { // a mirror's own list is of some earlier time
-		l.edge.RecallNames(p.lastNames)
+		l.edge.RecallNames(p.names.recall())
 	}
-	p.lastNames = nil
 	settings := l.topology.EdgeOf(p.self)
 	retainedAt := mono.Now()
 	left := l.edge.Retain(retainedAt, store)

@@ -22,6 +22,7 @@ const (
 	Deliveries                 // at a mirror: a turn's packets that may not have been sent, by that turn
 	Documents                  // there is one, with the signed files that the edge goes by
 	Delivered                  // at a mirror: how many bytes of such a list are known to have been sent, by its turn
+	Names                      // the list that pages UEs after a reboot, in parts, for the mirror's disk. From level 7.
 )
 
 // The front's are from 16. See sctp/assoc/keep.go.
