@@ -76,17 +76,6 @@ func (e *Edge) addConnection(g *gnb, id n2.AMFID) *connection {
 	return c
 }
 
-// name gives c the gNB's ID for it. A gNB that uses an ID again has lost the connection that had it (TS 38.413 10.6).
-func (e *Edge) name(c *connection, id n2.RANID) {
-	if lost := c.gnb.connections[id]; lost != nil && lost != c {
-		e.closed(lost)
-	}
-	c.RAN, c.hasRANID = id, true
-	c.gnb.connections[id] = c
-	delete(c.gnb.unnamed, c.AMF)
-	e.touchConn(c)
-}
-
 func (e *Edge) send(c *connection, m n2.Message) {
 	e.touchConn(c)
 	e.tellAbout(c.gnb, c.AMF, m)
@@ -178,18 +167,6 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 
 func (e *Edge) awaitRelease(c *connection) {
 	e.after(&c.timer, releaseWait, func() { e.closed(c) })
-}
-
-// releaseLost has a gNB release a connection that the edge no longer has.
-func (e *Edge) releaseLost(g *gnb, ids n2.IDs, hasRANID bool) {
-	if ids.AMF == 0 || g.association == nil || e.connection(ids.AMF) != nil || hasRANID && g.connections[ids.RAN] != nil {
-		return
-	}
-	c := e.addConnection(g, ids.AMF)
-	if hasRANID {
-		e.name(c, ids.RAN)
-	}
-	e.release(c, n2.ReleasedByCore)
 }
 
 // closed forgets a connection that its gNB no longer has.

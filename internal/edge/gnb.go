@@ -36,6 +36,7 @@ type gnb struct {
 	areas       []n2.Area
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
+	openings    map[n2.RANID]*opening    // its first messages that wait
 	unnamed     map[n2.AMFID]*connection // those to which it has yet to give an ID
 }
 
@@ -92,8 +93,9 @@ func (g *gnb) inOrder(wanted func(*connection) bool) (list []*connection) {
 	return list
 }
 
-// dropConnections forgets all of a gNB's connections.
+// dropConnections forgets all of a gNB's connections, also those whose first messages wait.
 func (e *Edge) dropConnections(g *gnb) {
+	e.dropOpenings(g)
 	e.retireInherited(g)
 	e.disinherit(n2.GNBID(g.ID))
 	for _, c := range g.inOrder(func(*connection) bool { return true }) {
@@ -106,7 +108,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 	former := e.gnbs
 	e.gnbs = nil
 	for _, entry := range listed {
-		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}, unnamed: map[n2.AMFID]*connection{}}
+		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}, openings: map[n2.RANID]*opening{}, unnamed: map[n2.AMFID]*connection{}}
 		g.path.GNB = entry.ID
 		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.SameStation(entry) }); i >= 0 {
 			g = former[i]
@@ -235,6 +237,8 @@ func (e *Edge) reset(g *gnb, m *n2.NGReset) {
 	for _, ids := range m.Some {
 		if c := e.named(g, ids); c != nil {
 			e.closed(c)
+		} else if ids.AMF == nil && ids.RAN != nil {
+			e.loseRANID(g, *ids.RAN)
 		}
 	}
 	e.tell(g, &n2.NGResetAcknowledge{Some: m.Some})

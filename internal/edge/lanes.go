@@ -83,6 +83,7 @@ type lane struct {
 	urgent, fromCore batch
 	fromGNBs         batch
 	signals          []signal
+	claims           int // those of them that give a connection its RAN ID
 	shed             uint64
 
 	toCore, toGNBs batch

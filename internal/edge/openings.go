@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/free5gc/nas/ie"
@@ -49,7 +50,8 @@ type openings struct {
 // opening is a first message. One that has become urgent is in two queues.
 type opening struct {
 	from    Association
-	message *n2.InitialUEMessage // nil once it has been taken
+	gnb     *gnb
+	message *n2.InitialUEMessage // nil once it has been taken or dropped
 	name    n2.TMSI              // that it claims, or zero
 	since   mono.Time
 	holder  session.NodeID // the other edge that has sought it, or zero
@@ -61,21 +63,32 @@ func (e *Edge) Waking() int { return e.openings.waiting + len(e.openings.pages) 
 
 // QueueOpening is N2 for a message that may wait for TakeOpenings.
 func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMessage) {
-	if o := (&opening{from: from, message: m, since: now}); e.enqueue(o) {
+	g := e.gnbOn(from)
+	if g == nil {
+		e.N2(now, from, m)
+		return
+	}
+	e.now = now
+	e.loseRANID(g, m.RAN)
+	if o := (&opening{from: from, message: m, since: now}); e.enqueue(g, o) {
 		e.openings.unkept = append(e.openings.unkept, o)
 	}
 }
 
 // enqueue reports whether there was room.
-func (e *Edge) enqueue(o *opening) bool {
+func (e *Edge) enqueue(g *gnb, o *opening) bool {
 	q, plain := &e.openings, unverified(o.message.NAS)
 	o.name = claimedName(plain)
 	emergency := asksForEmergency(plain)
 	holder, sought := q.sought[o.name]
-	if q.waiting >= 2*maxOpenings || q.waiting >= maxOpenings && !emergency && !sought {
+	if queued := len(q.emergencies) + len(q.others); queued >= 2*maxOpenings || queued >= maxOpenings && !emergency && !sought {
 		e.counters[OpeningsDropped]++
 		return false
 	}
+	if earlier := g.openings[o.message.RAN]; earlier != nil {
+		e.dropOpening(earlier)
+	}
+	o.gnb, g.openings[o.message.RAN] = g, o
 	q.waiting++
 	if emergency {
 		q.emergencies = append(q.emergencies, o)
@@ -152,7 +165,6 @@ func (e *Edge) TakeOpenings(now mono.Time, room int) {
 
 // takeFrom returns the room that is left.
 func (e *Edge) takeFrom(queue *[]*opening, room int) int {
-	q := &e.openings
 	for room > 0 && len(*queue) > 0 {
 		o := (*queue)[0]
 		(*queue)[0] = nil
@@ -161,19 +173,47 @@ func (e *Edge) takeFrom(queue *[]*opening, room int) int {
 		if m == nil {
 			continue
 		}
-		o.message = nil
-		e.unkeepOpening(o)
-		q.waiting--
+		e.unqueue(o)
 		room--
-		if q.byName[o.name] == o {
-			delete(q.byName, o.name)
-		}
 		e.N2(e.now, o.from, m)
 		if o.holder != 0 {
 			e.askOfDismissal(o.holder, o.name)
 		}
 	}
 	return room
+}
+
+// unqueue ends a message's wait. Its places in the queues are passed over.
+func (e *Edge) unqueue(o *opening) {
+	q := &e.openings
+	delete(o.gnb.openings, o.message.RAN)
+	o.message = nil
+	e.unkeepOpening(o)
+	q.waiting--
+	if q.byName[o.name] == o {
+		delete(q.byName, o.name)
+	}
+}
+
+// dropOpening forgets a message whose connection its gNB has lost. If another edge has sought it, that seeks the UE's next.
+func (e *Edge) dropOpening(o *opening) {
+	e.unqueue(o)
+	if o.holder != 0 {
+		e.openings.seek(o.name, o.holder)
+	}
+}
+
+// dropOpenings does so for all of a gNB's.
+func (e *Edge) dropOpenings(g *gnb) {
+	e.restoreOpenings(len(e.inherited.openings))
+	if len(g.openings) == 0 {
+		return
+	}
+	for _, o := range slices.Concat(e.openings.emergencies, e.openings.others) {
+		if o.gnb == g && o.message != nil {
+			e.dropOpening(o)
+		}
+	}
 }
 
 // pageInTurn pages an idle UE for which a packet waits.

@@ -29,6 +29,8 @@ type inheritance struct {
 	unowned  []n2.AMFID     // connections that serve no UE of the proxy's
 	owned    []n2.AMFID     // and the others
 	openings []uint64
+	// lostRANIDs have been reset or used again since. No record of the earlier process has a claim to them.
+	lostRANIDs map[ranKey]bool
 	// These two are nil until either is needed.
 	byRANID    map[ranKey]n2.AMFID
 	byDownlink map[n2.Tunnel]n2.AMFID
@@ -218,7 +220,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 		return nil
 	}
 	g := e.findGNB(r.gnb)
-	if g == nil || g.association == nil || r.hasRANID && g.connections[r.ran] != nil { // a gNB that has used its ID again has lost this one
+	if g == nil || g.association == nil || r.hasRANID && (g.connections[r.ran] != nil || e.inherited.isLost(g, r.ran)) { // a gNB that has used its ID again has lost this one
 		e.dropInherited(id)
 		return nil
 	}
@@ -333,22 +335,13 @@ func (e *Edge) indexByGNBsNames() {
 	}
 }
 
-type ranKey struct {
-	gnb n2.GNBID
-	ran n2.RANID
-}
-
 // restoreSome does a turn's part of the background.
 func (e *Edge) restoreSome() {
 	in := &e.inherited
 	if !in.remains {
 		return
 	}
-	for _, id := range takeFirst(&in.openings, openingsPerTurn) {
-		if r := (openingRecord{&opening{id: id}, e.records().Clock()}); e.read(records.Opening, id, &r) && !e.enqueue(r.opening) {
-			e.unkeepOpening(r.opening)
-		}
-	}
+	e.restoreOpenings(openingsPerTurn)
 	for _, id := range takeFirst(&in.unowned, connectionsPerTurn) {
 		e.connection(id)
 	}
@@ -360,6 +353,18 @@ func (e *Edge) restoreSome() {
 	}
 	if len(in.openings)+len(in.unowned)+len(in.owned) == 0 {
 		*in = inheritance{}
+	}
+}
+
+func (e *Edge) restoreOpenings(most int) {
+	for _, id := range takeFirst(&e.inherited.openings, most) {
+		r := openingRecord{&opening{id: id}, e.records().Clock()}
+		if !e.read(records.Opening, id, &r) {
+			continue
+		}
+		if g := e.gnbOn(r.from); g == nil || e.inherited.isLost(g, r.message.RAN) || !e.enqueue(g, r.opening) {
+			e.unkeepOpening(r.opening)
+		}
 	}
 }
 

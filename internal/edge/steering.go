@@ -237,7 +237,7 @@ func (l *lane) takeSignals(now mono.Time) {
 		l.takeSignal(now, each)
 	}
 	clear(l.signals)
-	l.signals = l.signals[:0]
+	l.signals, l.claims = l.signals[:0], 0
 }
 
 func (l *lane) takeSignal(now mono.Time, each signal) {
@@ -249,22 +249,11 @@ func (l *lane) takeSignal(now mono.Time, each signal) {
 	case associationEnded:
 		l.AssociationDown(now, each.from)
 	case ranIDReused:
-		if lost := l.withRANID(each.from, each.ran); lost != nil {
+		if g := l.gnbOn(each.from); g != nil {
 			l.now = now
-			l.closed(lost)
+			l.loseRANID(g, each.ran)
 		}
 	}
-}
-
-// withRANID returns the connection that has a gNB's ID, or nil. It restores none.
-func (e *Edge) withRANID(from Association, id n2.RANID) *connection {
-	if len(e.connections) == 0 {
-		return nil
-	}
-	if a := e.associations[from]; a != nil && a.gnb != nil {
-		return a.gnb.connections[id]
-	}
-	return nil
 }
 
 // Associations is an Edge's.
@@ -328,16 +317,6 @@ func (s *Lanes) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMes
 	s.claim(s.laneFor(m), m.RAN, signal{kind: openingCame, from: from, message: m})
 }
 
-// claim queues a message in which a gNB gives a connection its ID. It has lost any other that had that: see Edge.name.
-func (s *Lanes) claim(to *lane, id n2.RANID, each signal) {
-	for _, l := range s.lanes {
-		if l != to && l.withRANID(each.from, id) != nil {
-			l.queue(signal{kind: ranIDReused, from: each.from, ran: id})
-		}
-	}
-	to.queue(each)
-}
-
 // laneWith returns the lane of a connection, or else the first, which will refuse its ID.
 func (s *Lanes) laneWith(id n2.AMFID) *lane {
 	return s.lanes[max(s.front.serials.laneOf(id), 1)-1]
@@ -379,5 +358,5 @@ func (s *Lanes) laneFor(m *n2.InitialUEMessage) *lane {
 
 // population counts a lane's UEs, with those that may be about to register.
 func (l *lane) population() int {
-	return len(l.residents) + l.proxy.Unrestored() + l.registrar.registering + len(l.entrance.queue) + l.openings.waiting + len(l.signals)
+	return len(l.residents) + l.proxy.Unrestored() + l.registrar.registering + len(l.entrance.queue) + l.openings.waiting + l.claims
 }

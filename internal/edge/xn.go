@@ -147,11 +147,12 @@ func (e *pathSwitcher) ueHeard(c *connection) {
 
 // releaseAtSource follows the end of a connection. Two gNBs' requests can pass each other, so a UE that was never heard through the
 // last target may have been at the source all along. It would take itself for connected there, and hear no page.
+// The source has most likely freed its RAN ID, and may have given it to another UE. So it is sent a reset, which needs only the edge's ID.
 func (e *pathSwitcher) releaseAtSource(c *connection) {
-	if c.xn == nil || c.handedOver {
+	if c.xn == nil || c.xn.source.AMF == 0 || c.handedOver {
 		return
 	}
 	if g := e.findGNB(c.xn.source.gnb); g != nil && g != c.gnb {
-		e.releaseLost(g, c.xn.source.IDs, true)
+		e.tell(g, &n2.NGReset{Some: []n2.PartialIDs{{AMF: new(c.AMF)}}})
 	}
 }

@@ -324,3 +324,30 @@ func TestAnUnknownAssociationIsAbortedUnlessItMayBeTheOtherMembers(t *testing.T)
 		}
 	}
 }
+
+// Bug 4051.
+func TestWhatGivesOrFreesARANIDKeepsItsPlaceAmongFirstMessages(t *testing.T) {
+	const crowd = 3 * openingsPerTurn
+	reset, err := (&ngap.NGReset{Cause: &ie.Cause{Choice: &ie.CauseMisc{}}, ResetType: &ie.ResetType{Choice: &ie.ResetAll{}}}).MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	pathSwitch := []byte{0, byte(ngap.ProcedureCodePathSwitchRequest)}
+	acknowledge := []byte{0x20, byte(ngap.ProcedureCodeHandoverResourceAllocation)}
+	for _, message := range [][]byte{reset, pathSwitch, acknowledge} {
+		b := newBench(t)
+		b.send(coded(t, opening, 1), crowd)
+		b.send(message, 1)
+		b.turns(100, -1)
+		b.turns(5, 1)
+		if at := slices.IndexFunc(b.edge.given, func(s string) bool { return s != "opening 1" }); at != crowd {
+			t.Errorf("%x comes after %d first messages of %d", message[:2], at, crowd)
+		}
+	}
+	b := newBench(t)
+	b.send(reset, 1)
+	b.send(coded(t, opening, 1), 1)
+	b.turn(0)
+	b.turn(1)
+	b.expect("*n2.NGReset", "opening 1")
+}

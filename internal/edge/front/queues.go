@@ -17,6 +17,7 @@ import (
 // Those that end a handover pass all others, since its call is silent until then. Each follows an answer of the edge's, so it
 // passes nothing that it depends on. Those that open a connection go on to wait in the Edge: a footprint that wakes at once must
 // not keep its calls from moving. No other message can name a connection before the edge has answered its first.
+// But a gNB uses its IDs again, so a message that gives or frees one passes no first message, and none passes a reset.
 type class int
 
 const (
@@ -47,7 +48,19 @@ func classOf(message []byte) class {
 	return ordinary
 }
 
+// bearingOf says what a message does to the IDs that its gNB has given out.
+func bearingOf(message []byte) (gives, frees bool) {
+	if len(message) < 2 {
+		return false, false
+	}
+	code := int64(message[1])
+	return code == ngap.ProcedureCodePathSwitchRequest || code == ngap.ProcedureCodeHandoverResourceAllocation,
+		code == ngap.ProcedureCodeNGReset || code == ngap.ProcedureCodeNGSetup
+}
+
 type queues struct {
+	arrived uint64   // counts the messages
+	resets  []uint64 // the numbers of those that wait and free IDs
 	waiting [classes][]event
 	unread  []*association // that have messages of their own
 	ended   []*association // whose end is yet to be queued
@@ -58,6 +71,9 @@ type event struct {
 	from    *association
 	message *assoc.Received
 	since   mono.Time
+	number  uint64 // in the order of arrival
+
+	gives, frees bool // RAN IDs
 }
 
 // Waited returns for how long the oldest ordinary message has.
@@ -101,7 +117,13 @@ func (f *Front) sort(now mono.Time) {
 			if len(f.waiting[c]) >= mostWaiting[c] {
 				return false
 			}
-			f.waiting[c] = append(f.waiting[c], event{a, a.Borrow(), now})
+			f.arrived++
+			e := event{from: a, since: now, number: f.arrived}
+			if e.gives, e.frees = bearingOf(m.Data); e.frees {
+				f.resets = append(f.resets, e.number)
+			}
+			e.message = a.Borrow()
+			f.waiting[c] = append(f.waiting[c], e)
 		}
 		a.unread = false
 		return true
@@ -119,15 +141,33 @@ func (f *Front) sort(now mono.Time) {
 func (f *Front) Deliver(now mono.Time, room int) int {
 	f.sort(now)
 	f.deliver(now, urgent, mostWaiting[urgent])
-	room -= f.deliver(now, ordinary, room)
-	f.deliver(now, opening, openingsPerTurn)
+	for openings, more := openingsPerTurn, true; more; {
+		others := f.deliver(now, ordinary, room)
+		first := f.deliver(now, opening, openings)
+		room, openings, more = room-others, openings-first, others+first > 0
+	}
 	return room
+}
+
+// mustWait reports whether the first event of a queue would pass a message that it must not.
+func (f *Front) mustWait(c class, e event) bool {
+	if c == opening {
+		return len(f.resets) > 0 && f.resets[0] < e.number
+	}
+	return (e.gives || e.frees) && len(f.waiting[opening]) > 0 && f.waiting[opening][0].number < e.number
 }
 
 func (f *Front) deliver(now mono.Time, c class, most int) int {
 	queue := f.waiting[c]
 	taken := queue[:min(most, len(queue))]
-	for _, e := range taken {
+	for i, e := range taken {
+		if f.mustWait(c, e) {
+			taken = taken[:i]
+			break
+		}
+		if e.frees {
+			f.resets = f.resets[1:]
+		}
 		f.give(now, e)
 	}
 	clear(taken)

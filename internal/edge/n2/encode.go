@@ -43,7 +43,9 @@ func (w *writer) message(m Message) ngap.Message {
 	case *RANConfigurationUpdateFailure:
 		return &ngap.RANConfigurationUpdateFailure{Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 	case *NGResetAcknowledge:
-		return resetAcknowledge(m)
+		return &ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: connectionList(m.Some)}
+	case *NGReset:
+		return &ngap.NGReset{Cause: ReleasedByCore.ie(), ResetType: &ie.ResetType{Choice: connectionList(m.Some)}}
 	case *OverloadStart:
 		return &ngap.OverloadStart{AMFOverloadResponse: &ie.OverloadResponse{Choice: &ie.OverloadAction{Value: ie.OverloadActionPresentRejectRrcCrSignalling}}}
 	case *OverloadStop:
@@ -80,16 +82,17 @@ func (w *writer) message(m Message) ngap.Message {
 	return nil
 }
 
-func resetAcknowledge(m *NGResetAcknowledge) ngap.Message {
-	if len(m.Some) == 0 {
-		return &ngap.NGResetAcknowledge{}
+// connectionList returns nil for none.
+func connectionList(some []PartialIDs) *ie.UEAssociatedLogicalNGConnectionList {
+	if len(some) == 0 {
+		return nil
 	}
 	list := new(ie.UEAssociatedLogicalNGConnectionList)
-	for _, ids := range m.Some {
+	for _, ids := range some {
 		amf, ran := ids.ie()
 		list.List = append(list.List, ie.UEAssociatedLogicalNGConnectionItem{AMFUENGAPID: amf, RANUENGAPID: ran})
 	}
-	return &ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: list}
+	return list
 }
 
 func (w *writer) pathSwitched(m *PathSwitchRequestAcknowledge) ngap.Message {

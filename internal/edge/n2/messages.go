@@ -31,7 +31,7 @@ type (
 		Name  string
 		Areas []Area
 	}
-	// NGReset says that the gNB has lost some connections, or all (9.2.6.11).
+	// NGReset says that the gNB has lost some connections, or all (9.2.6.11). An edge sends it too, for some.
 	NGReset struct {
 		All  bool
 		Some []PartialIDs

@@ -74,6 +74,7 @@ type GNB struct {
 	overloaded bool  // its edge is
 	usedBefore int64 // the highest ID of an earlier life
 	lastID     int64
+	nextID     int64 // see GiveNext
 	spare      []*transit
 	rrcs       map[int64]*rrc // by RAN UE NGAP ID
 	tunnels    map[uint32]*bearer
@@ -157,6 +158,15 @@ func (g *GNB) Release(u *UE) {
 	}
 }
 
+// RANID returns a connected UE's RAN UE NGAP ID.
+func (u *UE) RANID() int64 { return u.rrc.ran.Value }
+
+// GiveNext has the gNB give its next UE context an ID that has come free.
+func (g *GNB) GiveNext(id int64) { g.nextID = id }
+
+// Abandon drops a connected UE's context, and tells the edge nothing.
+func (g *GNB) Abandon(u *UE) { u.rrc.drop() }
+
 func (g *GNB) listen(u *UE) {
 	if u.guti != nil {
 		g.listeners[u.TMSI()] = append(g.listeners[u.TMSI()], u)
@@ -197,6 +207,8 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 	case *ngap.ErrorIndication:
 		g.Refusal = m.Cause
 		g.dropIfUnknown(m)
+	case *ngap.NGReset:
+		g.reset(m)
 	case *ngap.OverloadStart:
 		g.overloaded = true
 	case *ngap.OverloadStop:
@@ -262,6 +274,17 @@ func (g *GNB) dropIfUnknown(m *ngap.ErrorIndication) {
 	if r := g.rrcs[m.RANUENGAPID.Value]; r != nil && r.amf != nil && r.amf.Value == m.AMFUENGAPID.Value {
 		r.drop()
 	}
+}
+
+// reset takes an NG Reset that names connections by the edge's IDs (TS 38.413 8.7.4.2.1).
+func (g *GNB) reset(m *ngap.NGReset) {
+	named := m.ResetType.Choice.(*ie.UEAssociatedLogicalNGConnectionList)
+	for _, item := range named.List {
+		if r := g.byAMFID[item.AMFUENGAPID.Value]; r != nil {
+			r.drop()
+		}
+	}
+	g.Send(&ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: named})
 }
 
 func (g *GNB) release(m *ngap.UEContextReleaseCommand) {

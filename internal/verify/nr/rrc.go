@@ -1,6 +1,7 @@
 package nr
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/free5gc/ngap/aper"
@@ -30,8 +31,8 @@ type rrc struct {
 
 func (g *GNB) newRRC(u *UE) *rrc {
 	g.lastID++
-	r := &rrc{gnb: g, ue: u, ran: &ie.RANUENGAPID{Value: g.lastID}}
-	g.rrcs[g.lastID] = r
+	r := &rrc{gnb: g, ue: u, ran: &ie.RANUENGAPID{Value: cmp.Or(g.nextID, g.lastID)}}
+	g.rrcs[r.ran.Value], g.nextID = r, 0
 	g.network.Clock.After(radioLinkWait, r.checkRadioLink)
 	return r
 }
@@ -102,7 +103,7 @@ func (g *GNB) closeTunnel(teid uint32) {
 func (r *rrc) drop() {
 	g := r.gnb
 	r.dropped = true
-	delete(g.rrcs, r.ran.Value)
+	unlist(g.rrcs, r.ran.Value, r)
 	if r.amf != nil {
 		unlist(g.byAMFID, r.amf.Value, r)
 	}
