@@ -27,6 +27,8 @@ type neighbour struct {
 	owed          []UE      // whose checkpoints wait for room, oldest first
 	busyUntil     mono.Time // by its own word
 	toldBusyUntil mono.Time // it need not be told again until then that this edge is
+	began         uint64    // the Number of its last afresh
+	beganAt       mono.Time
 	channel
 }
 

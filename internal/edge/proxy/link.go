@@ -57,6 +57,13 @@ func (l Link) Send(now mono.Time, to session.NodeID, lane mesh.Lane, msg []byte)
 	l.mesh.Send(now, to, lane, msg)
 }
 
+// sendInPassing is the mesh's, for an edge.
+func (l Link) sendInPassing(now mono.Time, to session.NodeID, msg []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.mesh.SendInPassing(now, to, urgent, msg)
+}
+
 // maxFrame is the longest that Carry takes.
 const maxFrame = mesh.MaxFrame - 1
 

@@ -34,7 +34,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{}, &inService{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{}, &inService{}, &afresh{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -229,6 +229,10 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 	}
 	if m == nil || m.about().Number == 0 {
 		p.figures[malformed]++
+		return
+	}
+	if m, ok := m.(*afresh); ok {
+		p.afreshSaid(from, m)
 		return
 	}
 	p.clearRequestBefore(from, m)

@@ -10,6 +10,7 @@
 //	channel.go    how none of that is lost
 //	inbox.go      when an edge acts on that, and requests.go when it begins a handover
 //	standby.go    the checkpoints that edges keep of each other's UEs
+//	afresh.go     how one that has lost those gets them again
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's successor goes on from, and restore.go how
 //	resumemoves.go  how it goes on with handovers
@@ -122,6 +123,7 @@ type Proxy struct {
 	startedAt     mono.Time
 	warmAt        mono.Time
 	uptime        uptime
+	beginning     beginning
 	remains       remains
 	journal       journal
 	touched       []*ue
@@ -240,7 +242,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	next = min(next, p.askForSecrets(), p.sayAlive(), p.tendChannels(), p.gossip.Flush(now))
+	next = min(next, p.askForSecrets(), p.sayAlive(), p.sayAfresh(), p.tendChannels(), p.gossip.Flush(now))
 	if p.own != nil && !p.meshApart {
 		next = min(next, p.own.Flush(now))
 	}

@@ -66,6 +66,9 @@ type remains struct {
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
 	p.uptime.afresh = s.Turn() == 1
+	if p.uptime.afresh {
+		p.beginAfresh()
+	}
 	p.journal.resume(s)
 	p.restoreChannels()
 	p.restoreRequests()

@@ -1,0 +1,85 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
+
+// An edge that begins with no records has lost the copies that it kept, and does not know whose they were. So it tells every edge,
+// until each has answered or has renewed its copies anyway. That keeps no link open.
+
+const (
+	// It is said again after afreshAfter, and then at doubling intervals up to afreshEvery.
+	afreshAfter, afreshEvery = 500 * time.Millisecond, 4 * time.Second
+)
+
+// afresh says that its sender has begun with no records. Its Number names that beginning.
+type afresh struct {
+	move
+	Noted bool // it is the answer
+}
+
+func (m *afresh) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bool(&m.Noted)
+}
+
+// beginning is the edges that have yet to hear of this one's.
+type beginning struct {
+	afresh
+	untold []session.NodeID
+	sayAt  mono.Time
+}
+
+// beginAfresh follows KeepUEsIn. A front has no copies.
+func (p *Proxy) beginAfresh() {
+	if p.router == nil && p.topology.AtLevel(level.V7) {
+		p.beginning.Number = p.random.Uint64() | 1
+		p.beginning.untold = slices.DeleteFunc(slices.Clone(p.topology.Edges()), func(edge session.NodeID) bool { return edge == p.self })
+	}
+}
+
+// sayAfresh returns when to call it again.
+func (p *Proxy) sayAfresh() mono.Time {
+	b, age := &p.beginning, p.now.Sub(p.startedAt)
+	if len(b.untold) == 0 || age > dormantFor {
+		return mono.Never
+	}
+	if p.now >= b.sayAt {
+		b.sayAt = p.now.Add(min(max(age, afreshAfter), afreshEvery))
+		for _, edge := range b.untold {
+			p.sendInPassing(edge, &b.afresh)
+		}
+	}
+	return b.sayAt
+}
+
+func (p *Proxy) sendInPassing(to session.NodeID, m message) {
+	if p.topology.CoreOfEdge(to) != 0 {
+		p.mesh.sendInPassing(p.now, to, messages.Append(append(p.mesh.appendHead(nil, to), formatHandover), m))
+	}
+}
+
+// afreshSaid owes an edge all the copies that it has lost. That takes a look at every UE, so it is done once in afreshAfter at most.
+func (p *Proxy) afreshSaid(from session.NodeID, m *afresh) {
+	switch n, b := p.neighbour(from), &p.beginning; {
+	case m.Noted && m.Number == b.Number:
+		b.untold = slices.DeleteFunc(b.untold, func(edge session.NodeID) bool { return edge == from })
+		return
+	case m.Noted, m.Number != n.began && n.beganAt != 0 && p.now.Sub(n.beganAt) < afreshAfter:
+		return
+	case m.Number != n.began:
+		n.began, n.beganAt = m.Number, p.now
+		for _, u := range p.ues {
+			if u != nil && u.standsBy && u.standby.target == from {
+				p.oweCheckpoint(u)
+			}
+		}
+	}
+	p.sendInPassing(from, &afresh{m.move, true})
+}
