@@ -81,7 +81,7 @@ type Edge struct {
 	byTMSI       map[n2.TMSI][]*ue
 	bySubscriber map[session.IMSI]*ue // see successors.go
 	residents    []*ue                // those that are registered
-	unclaimed    []*ue                // see unclaimed.go
+	unclaimed    unclaimed
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch

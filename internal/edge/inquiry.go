@@ -187,12 +187,12 @@ func (e *Edge) passAnswerOn(f *fetch) {
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
 func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
-	for _, u := range e.withName(note.name) {
+	for _, u := range e.knownAs(note.name) {
 		if q := u.inquiries.awaiting(asker, note); u.ending == nil && q != nil {
 			if e.proves(q, &u.context, note) && (!u.isGivenUp() || u.departure.to == asker) { // or it is too late: see tellAskers
 				u.inquiries, u.shared = nil, u.shared || !isProtected(note.pdu)
 				e.touch(u)
-				e.surrender(u, asker, note.conn)
+				e.surrender(u, asker, &note.fetchNote)
 			}
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
@@ -216,4 +217,70 @@ func TestAPageCostsAKeeperOneCopy(t *testing.T) {
 		}
 	}
 	r.require(len(p.down.heard) == 1 && copies == 1, "%d packets have cost %d copies", len(p.down.heard), copies)
+}
+
+// Bug 4033.
+func TestAKeeperThatHasRebootedIsSentItsCopiesAgain(t *testing.T) {
+	for name, cutFor := range map[string]time.Duration{"at once": 0, "after a cut": 20 * second} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			crowd := r.sleepers(20, 7)
+			r.wait(second)
+			r.b.kill()
+			r.cutOff(r.b.id)
+			r.reboot(r.b)
+			r.b1.connect()
+			r.wait(cutFor)
+			r.Drop = nil
+			r.Await(6*second, "the keeper has its copies", func() bool { return r.b.Copies() == len(crowd) })
+			r.cutOffWithCore()
+			r.wait(2 * second)
+			r.requireKeptAt(r.b1, crowd)
+		})
+	}
+}
+
+// requireKeptAt has some UEs speak under a gNB, where they must have the sessions that they had.
+func (r *rig) requireKeptAt(at *cell, crowd []*phone) {
+	r.Helper()
+	for _, p := range crowd {
+		p.Camp(at.GNB)
+		r.sendUp(p, false)
+	}
+	r.wait(5 * second)
+	for _, p := range crowd {
+		r.requireUnbroken(p)
+		r.ping(p)
+	}
+}
+
+// Bug 4031. The rescuer's core stalls, so no UE has had its new key when it goes back and is renamed.
+func TestAnyNumberOfHalfRescuedUEsMayGoBack(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.a.Processors = 1 // so that they share a lane
+	crowd := r.sleepers(100, 7)
+	r.announce(r.a, r.b, 7, 3*time.Minute, 5*second)
+	r.wait(3 * second)
+	r.cutOffWithCore()
+	cut, core := r.Drop, r.Topology.Node(federationtest.Other).Address
+	r.wait(second)
+	r.Drop = func(from, to netip.AddrPort) bool { return cut(from, to) || from == core || to == core }
+	for _, p := range crowd {
+		p.Camp(r.b1.GNB)
+		p.Update(false)
+	}
+	r.Await(3*second, "their rescues have begun", func() bool { return r.b.Status().Registered == len(crowd) })
+	for range 3 {
+		for _, p := range crowd {
+			p.Camp(r.a1.GNB)
+			p.Update(false)
+		}
+		r.wait(300 * ms)
+	}
+	r.require(int(r.a.count(edge.RegistrationUpdates)) == 3*len(crowd), "%d renamings", r.a.count(edge.RegistrationUpdates))
+	r.Drop = cut
+	r.wait(2 * second)
+	r.Drop = nil
+	r.wait(10 * second)
+	r.requireKeptAt(r.a1, crowd)
 }

@@ -71,6 +71,7 @@ func (e *Edge) keepAndSend() {
 	for _, u := range k.ues {
 		u.touched = false
 		e.recount(u)
+		e.unclaimed.review(u)
 		if u.registered {
 			e.listNames(u.place)
 		}

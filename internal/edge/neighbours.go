@@ -64,7 +64,7 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 	}
 	e.counters[Fetches]++
 	e.addFetch(&fetch{conn: c, message: m, name: name})
-	e.reclaim(name, m.NAS)
+	e.guessAlias(name, m.NAS)
 	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {
 		e.neverArrived(u) // so that its target gives it back
 	}
@@ -210,7 +210,7 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 
 // sender returns the UE whose context verifies a connection's first message, or nil. The message's count is left for whichever edge acts on it.
 func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
-	for _, u := range e.withName(name) {
+	for _, u := range e.knownAs(name) {
 		if u.ending == nil && u.opensWith(pdu) {
 			return u
 		}
@@ -221,7 +221,7 @@ func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 // fetchAsked takes another edge's question, and reports whether the UE may be on its way there.
 func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	e.searchAnswered(note.name)
-	e.reclaim(note.name, note.pdu)
+	e.guessAlias(note.name, note.pdu)
 	u := e.sender(note.name, note.pdu)
 	switch {
 	case u == nil:
@@ -230,7 +230,7 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 		e.leaveToAsker(u)
 		return false
 	case e.isExpectedAt(u, asker) || u.unauthenticated(): // that has no SIM to answer a challenge
-		e.surrender(u, asker, note.conn)
+		e.surrender(u, asker, note)
 		return true
 	}
 	return e.inquire(u, asker, note)
@@ -254,7 +254,8 @@ func (e *Edge) leaveToAsker(u *ue) {
 }
 
 // surrender moves a UE to the edge under which it has spoken, on a connection of that edge's.
-func (e *Edge) surrender(u *ue, to session.NodeID, conn n2.AMFID) {
+func (e *Edge) surrender(u *ue, to session.NodeID, asked *fetchNote) {
+	conn := asked.conn
 	if d := u.departure; u.isMovingIdle() {
 		// An edge that asks long after it was offered the UE has restarted since, and has lost the offer.
 		// One that only repeats its question has not. To start again for each repeat would never end while either edge is behind.
@@ -269,6 +270,7 @@ func (e *Edge) surrender(u *ue, to session.NodeID, conn n2.AMFID) {
 	} else {
 		e.idle(u)
 	}
+	e.adoptName(u, asked.name)
 	e.moveIdle(u, to)
 	u.departure.askedBy = conn
 }

@@ -182,6 +182,7 @@ func (e *Edge) takeOver(f *fetch) {
 		e.enrol(r.ue)
 		e.rest(r.ue, proofWait)
 	}
+	e.adoptName(r.ue, f.name)
 	e.changeKey(f)
 }
 

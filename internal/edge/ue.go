@@ -324,15 +324,16 @@ func (e *Edge) disenrol(u *ue) {
 }
 
 // All edges are one AMF to a UE, so that no move causes a registration, and a UE keeps its 5G-TMSI as it moves. Edges
-// draw TMSIs at random and agree on nothing, so two UEs can have the same. The MAC of a UE's first message tells them apart.
+// make TMSIs at random and agree on nothing, so two UEs can have the same. The MAC of a UE's first message tells them apart.
 
 // rename gives a UE a new 5G-TMSI, unless it has yet to confirm the last.
 func (e *Edge) rename(u *ue) {
 	if u.formerTMSI != u.tmsi {
 		return
 	}
+	u.tmsi = e.nameAfter(u.tmsi, &u.security)
 	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.withName(u.tmsi) != nil {
-		u.tmsi = n2.TMSI(e.inLane(e.random()))
+		u.tmsi = e.nameAfter(0, nil)
 	}
 	e.byTMSI[u.tmsi], u.renamed = []*ue{u}, true
 	e.chooseStandby(u)
