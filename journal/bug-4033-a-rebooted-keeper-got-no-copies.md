@@ -15,3 +15,9 @@
 **Cost.** One new message, from level 7. Each lane of a fresh edge exchanges it with every other edge.
 
 **Test.** `TestAKeeperThatHasRebootedIsSentItsCopiesAgain`.
+
+**A failed try.** The first fix passed its test, and its outside case was still wrong. It took an edge for fresh if its records were in their first turn, and a real host commits once before it gives them to the edge. The rig now does so too.
+
+## Bug 4161: no real edge ever told its core that it had begun afresh
+
+The same test of the first turn set that word, from which a history learns that an edge's calls are lost. It now goes by the absence of the edge's record of its uptime.

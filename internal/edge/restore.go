@@ -51,6 +51,8 @@ func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 	e.readNames(!in.remains)
 	if in.remains {
 		e.recallSelf(self)
+	} else {
+		e.proxy.BeginAfresh()
 	}
 	e.indexConnections()
 	if in.openings = s.IDs(records.Opening); len(in.openings) > 0 {

@@ -151,6 +151,7 @@ func (s *site) resume() int {
 		}
 	}
 	s.outbox = nil
+	store.Commit() // as its host does
 	s.RecallNames(s.names)
 	left := s.Retain(r.Now(), store)
 	for _, a := range s.Associations() {

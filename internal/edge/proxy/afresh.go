@@ -36,8 +36,8 @@ type beginning struct {
 	sayAt  mono.Time
 }
 
-// beginAfresh follows KeepUEsIn. A front has no copies.
-func (p *Proxy) beginAfresh() {
+// BeginAfresh follows KeepUEsIn, if no earlier process has left those records. A front has no copies.
+func (p *Proxy) BeginAfresh() {
 	if p.router == nil && p.topology.AtLevel(level.V7) {
 		p.beginning.Number = p.random.Uint64() | 1
 		p.beginning.untold = slices.DeleteFunc(slices.Clone(p.topology.Edges()), func(edge session.NodeID) bool { return edge == p.self })

@@ -65,10 +65,7 @@ type remains struct {
 // KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
-	p.uptime.afresh = s.Turn() == 1
-	if p.uptime.afresh {
-		p.beginAfresh()
-	}
+	p.uptime.afresh = s.Len(records.Uptime) == 0
 	p.journal.resume(s)
 	p.restoreChannels()
 	p.restoreRequests()
