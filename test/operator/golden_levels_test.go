@@ -15,7 +15,7 @@ import (
 
 // eachRelease runs a test on what each release with levels stored. Their READMEs say how that was made.
 func eachRelease(t *testing.T, test func(t *testing.T, golden string, stored level.Level)) {
-	for stored, commit := range map[level.Level]string{level.V3: "cd0bc24", level.V4: "f761caf", level.V5: "53e0348"} {
+	for stored, commit := range map[level.Level]string{level.V3: "cd0bc24", level.V4: "f761caf", level.V5: "53e0348", level.V6: "804c3ea"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(t, "testdata/golden-"+commit, stored)
@@ -39,7 +39,7 @@ func opensWhole(t *testing.T, golden string, was level.Level) {
 	if was < level.Previous {                                          // bug 420: its nodes could be of an older release
 		other := filepath.Join(t.TempDir(), "baton")
 		must(t, exec.Command("cp", binary, other).Run())
-		s.says(2, "the federation is below level 5", "upgrade", "--to", other)
+		s.says(2, fmt.Sprint("the federation is below level ", level.Previous), "upgrade", "--to", other)
 	}
 	s.says(2, "gateway.0.0 is not heard", "upgrade", "finalise")
 	s.says(0, fmt.Sprint("is at level ", level.Newest), "upgrade", "finalise", "--stopped", "gateway.0.0")

@@ -197,7 +197,7 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 
 	r.roll(r.new, "ground-1.0.1", "plane-1.0.2", "plane-2.0.0", "gateway.0.1")
 	status := r.awaitUpgraded(4)
-	r.refuses("of level 5", "upgrade", "finalise")
+	r.refuses(fmt.Sprint("of level ", level.Previous), "upgrade", "finalise")
 	r.kill(fmt.Sprint("ground-1.0.", status.Shards[0].Leader.Leader))
 	callers[0].awaitHandovers(1)
 	r.roll(r.new)
