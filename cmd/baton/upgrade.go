@@ -96,7 +96,7 @@ func finaliseCommand(dir *string) *cobra.Command {
 			return verdictOf(cmd, err)
 		}
 		return cmp.Or(say(cmd, "The federation is at level %d.\n"+
-			"A billing job of the earlier release now delivers nothing, and its SMPP server delivers long texts in pieces. Restart any that is left with this one.", level.Newest), err)
+			"A billing job or an SMPP server of the earlier release cannot read the new federation file. Restart any that is left with this one.", level.Newest), err)
 	})
 	return cmd
 }

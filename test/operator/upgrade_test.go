@@ -1,20 +1,11 @@
 package operator
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"baton/internal/base/mono"
-	"baton/internal/model/level"
-	"baton/internal/model/session"
-	"baton/internal/operator/api/model"
-	"baton/internal/phone"
-	"baton/internal/verify/nr"
 	"baton/internal/verify/previous"
 )
 
@@ -47,52 +38,36 @@ func TestAnEdgeIsUpgradedUnderCalls(t *testing.T) {
 	c.awaitExactBills()
 }
 
-// Bug 2094. Each edge hands in its last counts in mid-call, and its successor pages the UEs by their names.
-func TestReplacingAnEdgeOfTheLastReleaseLosesNoUsage(t *testing.T) {
+// Each release goes on from the other's records: in place, and as its mirror.
+func TestAnEdgeOfTheLastReleaseGoesForwardAndBackUnderCalls(t *testing.T) {
 	t.Parallel()
-	old, s := previous.Binary(t), newSite(t)
-	s.program = old
-	a := startWithEdges(s).air()
-	g := a.tower(1)
-	s.provision(5)
-	s.ok("subscriber", "set-balance", s.imsi(0), "10MB")
-	balance := s.subscriber(s.imsi(0)).BalanceBytes
-	c, silent := a.callsOf(4, a.ue, g), a.ue(4)
-	a.loop.Do(func() { silent.SwitchOn(g.GNB) })
-	a.await("the silent UE has a session", silent.Serving)
-	s.program = ""
-	s.ok("upgrade", "--even-if-calls-drop", "ground-1", "plane-1")
-
-	for i, to := range []string{binary, old} {
-		c.talk()
-		eventually(t, func() error {
-			var status model.Status
-			out, _, _ := s.run("status", "--json")
-			must(t, json.Unmarshal([]byte(out), &status))
-			if report := status.Edges[0].Report; report == nil || report.GNBs[0].Calls != 4 || report.Release.Level != level.V5+level.Level(i) {
-				return errors.New("the core has yet to hear of the calls")
+	for name, flags := range map[string][]string{"alone": nil, "a pair": {"--mirror"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, s := previous.Binary(t), newSite(t)
+			s.program = old
+			a := startWithEdgesOf(s, 1, 1, flags...).air()
+			g := a.tower(1)
+			c := a.calls(4, g)
+			s.program = ""
+			for _, to := range []string{binary, old, binary} {
+				c.talk()
+				s.says(0, fmt.Sprintf("Restarted %d ", 1+len(flags)), "upgrade", "--to", to, "--wait", "20s", "edge-1")
 			}
-			return nil
-		})
-		s.says(2, "4 calls at gNB 1 would drop", "upgrade", "--to", to, "--wait", "100ms", "edge-1")
-		s.says(0, "Restarted 1 ", "upgrade", "--to", to, "--even-if-calls-drop", "edge-1")
-		c.awaitExactBills()
-		a.await("the gNB's association has ended", func() bool { return g.ended != nil })
-		a.connect(g)
-		hasNewSession := func(u *nr.UE) bool { return u.Serving() && u.Sessions == i+2 }
-		c.awaitAll("every UE has a session again", hasNewSession)
-		a.await("so has the silent one", func() bool { return hasNewSession(silent) })
-		c.street.each(func(_ mono.Time, p phone.Index, h *handset) { h.Address = session.AddressOf(c.ues[p].Address) })
-		eventually(t, func() error { // only what was on its way stays held, as for any phone that loses power in a call
-			var sent, arrived int64
-			a.loop.Do(func() {
-				sent, arrived = int64(c.frames)*(uplinkBytes+downlinkBytes), int64(len(c.heard[0]))*downlinkBytes+c.street.handset(0).up
-			})
-			unconfirmed := int64(time.Second/frameEvery) * uplinkBytes
-			if view := s.subscriber(s.imsi(0)); view.BalanceBytes != balance-arrived || int64(view.HeldBytes) > sent-arrived+unconfirmed {
-				return fmt.Errorf("%d of %d bytes have arrived, and it has %+v", arrived, sent, view)
-			}
-			return nil
+			c.talk()
+			s.requireUnseen(a, g)
+			c.checkSessionsKept()
+			c.awaitExactBills()
 		})
 	}
+}
+
+// Bug 4082. That is what an upgrade leaves if it is killed between an edge's end and its start.
+func TestAnUpgradeStartsTheEdgeThatAnEarlierRunHasStopped(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	s.kill("edge-1.0.0")
+	s.says(0, "Restarted 0 ", "upgrade")
+	a := s.air()
+	a.calls(1, a.tower(1)).talk()
 }

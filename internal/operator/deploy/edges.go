@@ -161,11 +161,7 @@ func (m *Machine) stop(ctx context.Context, id session.NodeID) (was bool, err er
 // restartEdge has an active member yield to its mirror. An edge with none is silent meanwhile.
 func (m *Machine) restartEdge(ctx context.Context, id session.NodeID) error {
 	m.awaitMirror(ctx, id)
-	signal, err := m.signalForEdge(ctx, id)
-	if err != nil {
-		return err
-	}
-	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), signal, time.Millisecond); err != nil {
+	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), EdgeRestartSignal, time.Millisecond); err != nil {
 		return err
 	}
 	if err := m.start(id); err != nil {

@@ -21,7 +21,7 @@ const settle = time.Second
 // Restart restarts the nodes one at a time, each only while its shard
 // can do without it. It takes leaders last, so that a shard has one election.
 func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted func(name string, took time.Duration)) error {
-	if err := m.revive(ctx); err != nil {
+	if err := m.Revive(ctx); err != nil {
 		return err
 	}
 	if err := m.CheckReleases(nodes); err != nil {
@@ -57,11 +57,11 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 		settled[id.Shard()] = time.Now().Add(settle)
 		restarted(m.Topology.NodeName(id), time.Since(began))
 	}
-	return m.revive(ctx)
+	return m.Revive(ctx)
 }
 
-// revive starts those of m.Revived that have stopped, and waits for them.
-func (m *Machine) revive(ctx context.Context) error {
+// Revive starts those of m.Revived that have stopped, and waits for them.
+func (m *Machine) Revive(ctx context.Context) error {
 	stopped := slices.DeleteFunc(slices.Clone(m.Revived), func(id session.NodeID) bool { return m.Runs(id) || m.checkPorts(id) != nil })
 	_, err := m.Up(ctx, stopped, false)
 	return err
@@ -86,7 +86,7 @@ func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := m.Poll(ctx, func() error { return cmp.Or(m.revive(ctx), m.canSpare(ctx, id)) }); err != nil {
+	if err := m.Poll(ctx, func() error { return cmp.Or(m.Revive(ctx), m.canSpare(ctx, id)) }); err != nil {
 		return err
 	}
 	before, err := m.Prober.NodeStatus(ctx, id)

@@ -15,9 +15,7 @@ func (m *Machine) Recycle(ctx context.Context, id session.NodeID, old *Running) 
 	signal := syscall.SIGTERM
 	if m.isEdge(id) {
 		m.awaitMirror(ctx, id)
-		if signal, err = m.signalForEdge(ctx, id); err != nil {
-			return nil, err
-		}
+		signal = EdgeRestartSignal
 	}
 	if err := syscall.Kill(old.PID, signal); err != nil {
 		return nil, fmt.Errorf("stopping %s: %w", name, err)

@@ -33,11 +33,6 @@ func (u *Upgrader) restartStateless(ctx context.Context, id session.NodeID) erro
 			return err
 		}
 	}
-	if m.Topology.IsMember(id) && !u.MayDropCalls {
-		if err := m.Poll(ctx, func() error { return u.edgeKeepsCalls(ctx, id) }); err != nil {
-			return err
-		}
-	}
 	if m.Topology.IsMember(id) && m.Runs(id) { // `baton up` has started it, and no supervisor
 		return m.Restart(ctx, []session.NodeID{id}, func(string, time.Duration) {})
 	}

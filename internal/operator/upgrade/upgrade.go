@@ -44,8 +44,10 @@ func (u *Upgrader) Run(ctx context.Context, names []string) (restarted int, err 
 	if err != nil {
 		return 0, fmt.Errorf("nothing was restarted: %w", err)
 	}
-	// A shard can spare a node only while its others run, and a run that was killed may have left one stopped.
-	u.Machine.Revived = slices.DeleteFunc(slices.Clone(local), func(id session.NodeID) bool { return t.Stateless(id) || !u.Machine.HasRun(id) || !u.Machine.Keeps(id) })
+	// A run that was killed may have left a node or an edge stopped, and a shard can spare a node only while its others run.
+	u.Machine.Revived = slices.DeleteFunc(slices.Clone(local), func(id session.NodeID) bool {
+		return t.Node(id).Retire || !u.Machine.HasRun(id) || !u.Machine.Keeps(id)
+	})
 	back := func(name string, took time.Duration) {
 		restarted++
 		u.Say("%s is back after %v", name, took.Round(10*time.Millisecond))
@@ -63,7 +65,7 @@ func (u *Upgrader) Run(ctx context.Context, names []string) (restarted int, err 
 		}
 		back(t.NodeName(id), time.Since(began))
 	}
-	return restarted, nil
+	return restarted, u.Machine.Revive(ctx) // an edge may have been on its way out
 }
 
 // waiting returns those of the nodes that run another binary.
