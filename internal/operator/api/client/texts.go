@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -39,9 +37,6 @@ func (c *Client) DeleteApplication(ctx context.Context, name string) error {
 // SendTexts saves all the texts or none, and returns their ids.
 func (c *Client) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
 	var saved model.TextIDs
-	if !c.Topology().AtLevel(level.V6) {
-		texts = forLevel5(texts)
-	}
 	err := c.ofApplication(ctx, http.MethodPost, application, "/texts", model.Texts{Texts: texts}, &saved)
 	return saved.IDs, err
 }
@@ -54,19 +49,6 @@ func (e *Error) UncheckedSenders() (numbers []string) {
 		}
 	}
 	return numbers
-}
-
-// forLevel5 leaves out the keys that the earlier release refuses.
-func forLevel5(texts []model.Text) []model.Text {
-	texts = slices.Clone(texts)
-	for i, t := range texts {
-		texts[i].Flash, texts[i].NoReport = false, false
-		if t.Segment != nil {
-			texts[i].Segment = new(*t.Segment)
-			texts[i].Segment.LongReference = false
-		}
-	}
-	return texts
 }
 
 // Inbox returns an application's letters after a number, which may be empty. It waits so long for the first.
