@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -146,17 +147,15 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 	if o.from != "" {
 		f, err = deploy.ReadLayout(o.from)
 	}
-	if err == nil && cmd.Flags().Changed("pool") {
-		err = deploy.SharePool(&f, o.layout.Pool)
-	}
 	if err != nil {
 		return f, keys, err
 	}
-	f.Refound()
 	if b == nil {
-		return f, keys, nil
+		f, err = o.refounded(cmd, f, o.layout.Pool)
+		return f, keys, err
 	}
-	if err := o.succeed(cmd, b, keys, &f); err != nil {
+	f, err = o.succeed(cmd, b, keys, f)
+	if err != nil {
 		return f, keys, err
 	}
 	o.backup = b
@@ -181,20 +180,51 @@ func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
 	return f, err
 }
 
-// succeed makes f the successor of the backup's federation.
-func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, f *federation.File) (err error) {
+// refounded suits a layout to a new federation. The pool counts only if the operator gave one.
+func (o *initOptions) refounded(cmd *cobra.Command, layout federation.File, pool netip.Prefix) (federation.File, error) {
+	f := layout.Clone()
+	if cmd.Flags().Changed("pool") {
+		if err := deploy.SharePool(&f, pool); err != nil {
+			return f, err
+		}
+	}
+	f.Refound()
+	return f, nil
+}
+
+// succeed returns the successor of the backup's federation. If the free private addresses are too few for its IMS,
+// it takes half the pool, as long as that has two addresses for each subscriber.
+func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, layout federation.File) (f federation.File, err error) {
 	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.Recall(o.keysFrom, o.poolUnused), b.CheckStopped(cmd.Context())); err != nil {
-		return err
+		return f, err
 	}
 	now := time.Now()
 	stopped := now
 	if o.stopped != "now" {
 		stopped, err = time.Parse(time.RFC3339, o.stopped)
 		if err != nil {
-			return fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
+			return f, fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
 		}
 	}
-	return b.Successor(f, keys.Home, stopped, now)
+	pool := o.layout.Pool.Masked()
+	succeedIn := func(pool netip.Prefix) (federation.File, error) {
+		f, err := o.refounded(cmd, layout, pool)
+		if err == nil {
+			err = b.Successor(&f, keys.Home, stopped, now)
+		}
+		return f, err
+	}
+	f, err = succeedIn(pool)
+	if half := netip.PrefixFrom(pool.Addr(), pool.Bits()+1); errors.Is(err, backup.ErrNoIMSRanges) && cmd.Flags().Changed("pool") && 1<<(32-half.Bits()) >= 2*b.Subscribers {
+		if narrower, failure := succeedIn(half); failure == nil {
+			cmd.PrintErrf("The pool is %v, since no wider ranges are free for the IMS.\n", half)
+			f, err = narrower, nil
+		}
+	}
+	if ims := f.Access.IMS; err == nil && ims.Addresses != layout.Access.IMS.Addresses {
+		cmd.PrintErrf("Phones may still hold the old addresses of the IMS. Route %v for IMS sessions, and %v for emergency sessions.\n", ims.Addresses, ims.EmergencyAddresses)
+	}
+	return f, err
 }
 
 func parseHosts(texts []string) ([]netip.Addr, error) { return parseAddresses("host", texts) }

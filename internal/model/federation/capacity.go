@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"baton/internal/model/level"
 )
 
 // MaxCapacity bounds each figure of a Capacity.
@@ -50,8 +48,6 @@ func (f *File) validateCapacity(c *Core) error {
 		return errors.New("only a plane or a ground core has a capacity, but for a gateway's transit_calls")
 	case has.TransitCalls != 0 && c.Kind != Ground && c.Kind != Gateway && c.Kind != Retired:
 		return errors.New("only a ground core or a gateway has transit_calls")
-	case has.TransitCalls != 0 && !f.AtLevel(level.V6):
-		return fmt.Errorf("transit_calls needs level %d: run `baton upgrade finalise` first", level.V6)
 	case slices.Min(figures) < 0, slices.Max(figures) > MaxCapacity:
 		return fmt.Errorf("each figure of a capacity must be from 1 to %d", MaxCapacity)
 	}

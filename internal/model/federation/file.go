@@ -35,27 +35,28 @@ const (
 // Unmarked spares a network that drops or polices marks the loss by which that is noticed. It is off because
 // marks let routers send voice and signalling first. Turn it on when `status` warns of mark_dropped. See journal/marks.md.
 type File struct {
-	Format          int           `yaml:"format"`                       // the version of this format, which is 1
-	Revision        uint64        `yaml:"revision,omitempty"`           // counts the steps that `baton apply` has taken; not to be edited
-	Level           level.Level   `yaml:"level,omitempty"`              // the version of stored data and messages that is in force; only `baton upgrade finalise` raises it
-	MCC             string        `yaml:"mcc"`                          // the mobile country code
-	MNC             string        `yaml:"mnc"`                          // the mobile network code, of 2 or 3 digits
-	HomePublicKey   string        `yaml:"home_public_key"`              // the X25519 key with which SIMs conceal their IMSI (SUCI profile A), in hex; written by `baton init`
-	AuthorityKey    string        `yaml:"authority_key,omitempty"`      // the public key by which phones check later revisions; written by Baton
-	Lease           time.Duration `yaml:"lease"`                        // how long a core keeps serving after it is cut off from the ground, such as 60s
-	Bundle          time.Duration `yaml:"bundle,omitempty"`             // how long packets wait to share a datagram, up to 5ms; longer saves processor time (default 1ms)
-	Unmarked        bool          `yaml:"unmarked,omitempty"`           // true has nodes and gateways send every datagram with DSCP 0
-	Generation      int64         `yaml:"generation,omitempty"`         // sets this federation's charging records apart from any other's; written by `baton init`
-	Orbit           *orbit.Config `yaml:"orbit,omitempty"`              // the constellation; without one, coverage plans come through the API
-	Access          Access        `yaml:"access,omitempty"`             // what edges tell gNBs and UEs
-	Destinations    Destinations  `yaml:"destinations,omitempty"`       // the addresses that count as emergency, free or voice
-	Partners        []Partner     `yaml:"partners,omitempty"`           // up to 64 carriers whose subscribers may roam here
-	Restore         Restore       `yaml:"restore,omitempty"`            // the backup that the federation was made from; written by `baton init --from-backup`
-	FormerPools     []FormerPool  `yaml:"former_pools,omitempty"`       // addresses that phones of an earlier federation may still hold; written by `baton init --from-backup`
-	TopUpsKnownFrom time.Time     `yaml:"top_ups_known_from,omitempty"` // set after restoring a backup that had no top-ups' keys; an earlier payment is refused, since it may have been credited already
-	Credentials     []Credential  `yaml:"credentials,omitempty"`        // the nodes that have been revoked or renewed; written by `baton credentials`
-	Cores           []Core        `yaml:"cores"`                        // every core, in the order of their ids
-	Layout          *Layout       `yaml:"layout,omitempty"`             // which shards hold which subscribers and addresses; written by `baton apply`, and not to be edited
+	Format          int               `yaml:"format"`                       // the version of this format, which is 1
+	Revision        uint64            `yaml:"revision,omitempty"`           // counts the steps that `baton apply` has taken; not to be edited
+	Level           level.Level       `yaml:"level,omitempty"`              // the version of stored data and messages that is in force; only `baton upgrade finalise` raises it
+	MCC             string            `yaml:"mcc"`                          // the mobile country code
+	MNC             string            `yaml:"mnc"`                          // the mobile network code, of 2 or 3 digits
+	HomePublicKey   string            `yaml:"home_public_key"`              // the X25519 key with which SIMs conceal their IMSI (SUCI profile A), in hex; written by `baton init`
+	AuthorityKey    string            `yaml:"authority_key,omitempty"`      // the public key by which phones check later revisions; written by Baton
+	Lease           time.Duration     `yaml:"lease"`                        // how long a core keeps serving after it is cut off from the ground, such as 60s
+	Bundle          time.Duration     `yaml:"bundle,omitempty"`             // how long packets wait to share a datagram, up to 5ms; longer saves processor time (default 1ms)
+	Unmarked        bool              `yaml:"unmarked,omitempty"`           // true has nodes and gateways send every datagram with DSCP 0
+	Generation      int64             `yaml:"generation,omitempty"`         // sets this federation's charging records apart from any other's; written by `baton init`
+	Orbit           *orbit.Config     `yaml:"orbit,omitempty"`              // the constellation; without one, coverage plans come through the API
+	Access          Access            `yaml:"access,omitempty"`             // what edges tell gNBs and UEs
+	Destinations    Destinations      `yaml:"destinations,omitempty"`       // the addresses that count as emergency, free or voice
+	Partners        []Partner         `yaml:"partners,omitempty"`           // up to 64 carriers whose subscribers may roam here
+	Restore         Restore           `yaml:"restore,omitempty"`            // the backup that the federation was made from; written by `baton init --from-backup`
+	FormerPools     []FormerPool      `yaml:"former_pools,omitempty"`       // addresses that phones of an earlier federation may still hold; written by `baton init --from-backup`
+	FormerIMSRanges []FormerIMSRanges `yaml:"former_ims_ranges,omitempty"`  // the earlier addresses of IMS and emergency sessions, by which old records are read; written by Baton
+	TopUpsKnownFrom time.Time         `yaml:"top_ups_known_from,omitempty"` // set after restoring a backup that had no top-ups' keys; an earlier payment is refused, since it may have been credited already
+	Credentials     []Credential      `yaml:"credentials,omitempty"`        // the nodes that have been revoked or renewed; written by `baton credentials`
+	Cores           []Core            `yaml:"cores"`                        // every core, in the order of their ids
+	Layout          *Layout           `yaml:"layout,omitempty"`             // which shards hold which subscribers and addresses; written by `baton apply`, and not to be edited
 }
 
 // Restore is set in a federation that was made from a backup.

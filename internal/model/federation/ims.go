@@ -11,7 +11,6 @@ import (
 	"go4.org/netipx"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -57,14 +56,8 @@ func (s *IMS) AllHosts() []netip.Prefix {
 	return all
 }
 
-// derivation takes an allocated address to one of a further network, and back.
-type derivation struct {
-	block Block
-	flip  session.Address // the bits in which the two differ
-}
-
 type imsIndex struct {
-	derivations [session.NetworkCount]derivation
+	derivations derivations
 	hosts       addressSet
 	pcscfs      []session.Address // of IMS sessions
 	rx          bool
@@ -154,8 +147,6 @@ func (t *Topology) indexIMS() error {
 	switch {
 	case !t.HasIMS() && len(s.Hosts) == 0 && s.Addresses == nil && s.EmergencyAddresses == nil && s.Diameter.empty():
 		return nil
-	case !t.AtLevel(level.V6):
-		return fmt.Errorf("ims needs level %d: run `baton upgrade finalise` first", level.V6)
 	case !t.HasIMS() || len(s.PCSCF) > maxPCSCFs || slices.ContainsFunc(s.PCSCF, func(a netip.Addr) bool { return !isMachine(a) }):
 		return yamlfile.At(fmt.Errorf("pcscf must be from 1 to %d IPv4 addresses", maxPCSCFs), "pcscf")
 	case len(t.PCSCFsOf(session.IMS)) == 0:
@@ -235,17 +226,9 @@ func (t *Topology) derive(n session.Network, in netip.Prefix, pools *netipx.IPSe
 	if !mirrored.Contains(last) {
 		return fmt.Errorf("the pools run from %v to %v, which no /%d holds; choose a wider prefix", first, last, in.Bits())
 	}
-	block := Block{session.AddressOf(in.Addr()), 1 << (32 - in.Bits())}
-	t.ims.derivations[n] = derivation{block, block.First ^ session.AddressOf(mirrored.Addr())}
+	t.ims.derivations[n] = derivationOf(first, in)
 
-	others := slices.Concat(t.Access.IMS.AllHosts(), t.Destinations.Emergency, t.Destinations.Free)
-	machines := slices.Clone(t.Access.DNS)
-	for _, id := range t.Nodes() {
-		machines = append(machines, t.Node(id).Addresses()...)
-	}
-	for _, a := range machines {
-		others = append(others, netip.PrefixFrom(a, a.BitLen()))
-	}
+	others := t.machines()
 	for _, r := range t.Ranges() {
 		if r.Size == 0 {
 			continue
@@ -259,4 +242,20 @@ func (t *Topology) derive(n session.Network, in netip.Prefix, pools *netipx.IPSe
 		}
 	}
 	return nil
+}
+
+// machines returns the addresses of every node and server in the file.
+func (f *File) machines() []netip.Prefix {
+	all, single := slices.Concat(f.Access.IMS.AllHosts(), f.Destinations.Emergency, f.Destinations.Free), slices.Clone(f.Access.DNS)
+	for _, c := range f.Cores {
+		for _, shard := range c.Shards {
+			for _, n := range shard.Nodes {
+				single = append(single, n.Addresses()...)
+			}
+		}
+	}
+	for _, a := range single {
+		all = append(all, netip.PrefixFrom(a, a.BitLen()))
+	}
+	return all
 }

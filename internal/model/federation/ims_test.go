@@ -42,7 +42,6 @@ func TestAddressesAreDerivedAtTheSameOffset(t *testing.T) {
 func TestAnIMSThatCouldNotWorkIsRefused(t *testing.T) {
 	const pcscf = "pcscf: [192.0.2.60]"
 	for _, c := range []struct{ was, is, want string }{
-		{"level: 6", "level: 5", "needs level 6"},
 		{pcscf, "hosts: [192.0.2.0/24]", "pcscf must be"},
 		{pcscf, "pcscf: ['2001:db8::1']", "pcscf must be"},
 		{pcscf, "pcscf: [192.0.2.1, 192.0.2.2, 192.0.2.3, 192.0.2.4, 192.0.2.5]", "pcscf must be"},

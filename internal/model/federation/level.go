@@ -35,9 +35,9 @@ func (t *Topology) keepsLevel(old *Topology) error {
 	return nil
 }
 
-// ForPreviousRelease returns the file as the last release can read it, without tokens and partners.
+// ForPreviousRelease returns the file as the last release can read it.
 func (f *File) ForPreviousRelease() File {
 	old := f.Clone()
-	old.Level, old.Access, old.Partners = min(old.Level, level.Previous), Access{}, nil
+	old.Level, old.FormerIMSRanges = min(old.Level, level.Previous), nil
 	return old
 }

@@ -2,8 +2,10 @@ package federation_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
@@ -33,7 +35,7 @@ func TestALevelRisesOnlyWithARevisionAndNeverFalls(t *testing.T) {
 
 func TestTheFilesForPhonesAndForTheLastReleaseStateALevelThatThoseSpeak(t *testing.T) {
 	file := federationtest.Small().Clone()
-	speaks := map[string]level.Level{"phones": level.V4, "the last release": level.V5}
+	speaks := map[string]level.Level{"phones": level.V4, "the last release": level.V6}
 	for name, given := range map[string]federation.File{"phones": file.Public(), "the last release": file.ForPreviousRelease()} {
 		text, err := yamlfile.Encode(given)
 		if err != nil {
@@ -51,5 +53,30 @@ func TestAFileHasTheFingerprintThatTheLastReleaseGaveIt(t *testing.T) {
 	file.Restore = federation.Restore{LostSeconds: 7, StartsClosed: true}
 	if got := fmt.Sprintf("%x", topologyOf(t, file).Fingerprint()); got != "234768a2c470d215bbf52d901f85643b63f2613705e15db29eafe4de9ad0ee30" {
 		t.Errorf("it is %s", got)
+	}
+}
+
+// Bugs 4080 and 4081. A reader refuses a key that its level lacks, so these files may have none.
+func TestNoDerivedFileHasAKeyFromAfterItsLevel(t *testing.T) {
+	file := savedAndLoaded(t, withPair).Clone()
+	file.Level, file.Cores[0].Capacity.TransitCalls = level.Newest, 100
+	file.FormerIMSRanges = []federation.FormerIMSRanges{{Until: time.Now()}}
+	for name, c := range map[string]struct {
+		derived federation.File
+		unknown []string
+	}{
+		"phones":           {file.Public(), []string{"transit_calls", "former_ims_ranges", "edge:"}},
+		"the last release": {file.ForPreviousRelease(), []string{"former_ims_ranges"}},
+	} {
+		text, err := yamlfile.Encode(c.derived)
+		if err == nil {
+			_, err = federation.Parse(name, text)
+		}
+		if err != nil || slices.ContainsFunc(c.unknown, func(key string) bool { return strings.Contains(string(text), key) }) {
+			t.Errorf("for %s: %v:\n%s", name, err, text)
+		}
+	}
+	if note := file.ForPreviousRelease(); note.Level < level.V6 {
+		t.Errorf("a file of level %d cannot have a mirror", note.Level)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -93,9 +92,6 @@ func (f *File) validatePair(c *Core) error {
 			return yamlfile.At(errors.New("only an edge of two nodes has `address`"), "edge", "address")
 		}
 		return nil
-	}
-	if !f.AtLevel(level.V6) {
-		return yamlfile.At(fmt.Errorf("an edge's second node needs level %d: run `baton upgrade finalise` first", level.V6), "shards", 0, "nodes", 1)
 	}
 	shared := c.sharedAddress()
 	if !isMachine(shared.Addr()) || shared.Port() == 0 {

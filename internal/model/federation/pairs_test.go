@@ -30,7 +30,6 @@ func TestAPairIsOneEdgeAtAnAddressOfItsOwn(t *testing.T) {
 
 func TestAPairThatCouldNotWorkIsRefused(t *testing.T) {
 	for _, c := range []struct{ was, is, want string }{
-		{"level: 6", "level: 5", "needs level 6"},
 		{"10.0.0.6:17001", "127.0.0.1:17001", "share no network"},
 		{"n2: 10.0.0.3", "n2: 10.0.0.4", "n2 needs an IP address of its own"},
 		{"n2: 10.0.0.3", "n2: 10.0.0.5", "n2 must move between two machines"},

@@ -18,7 +18,7 @@ func TestAPartnerHasIMSIsOfItsOwnAndSendsNoKeysInClear(t *testing.T) {
 		return f
 	}
 	f := withTwo()
-	if _, err := federation.New(f); err != nil || f.Public().Partners != nil || f.ForPreviousRelease().Partners != nil {
+	if _, err := federation.New(f); err != nil || f.Public().Partners != nil {
 		t.Fatalf("a good file is refused, or phones are told of its partners: %v", err)
 	}
 	type file = federation.File

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-	"time"
 
 	"go4.org/netipx"
 
@@ -47,17 +46,6 @@ func CheckRoutable(ranges []Range) error {
 	for _, r := range ranges {
 		if slices.ContainsFunc(unroutable, Pool{r.First, r.Size}.Overlaps) {
 			return fmt.Errorf("the %d addresses from %v include some that cannot be routed to a phone: those of 0.0.0.0/8, 127.0.0.0/8, 169.254.0.0/16 or 224.0.0.0/4", r.Size, r.First)
-		}
-	}
-	return nil
-}
-
-// CheckFormerPools fails if a range has an address that a phone of a federation from before a restore may still hold.
-func (f *File) CheckFormerPools(ranges []Range, now time.Time) error {
-	for _, former := range f.FormerPools {
-		overlaps := func(r Range) bool { return former.Pool.Overlaps(Pool{r.First, r.Size}) }
-		if now.Before(former.Until) && slices.ContainsFunc(ranges, overlaps) {
-			return fmt.Errorf("phones may hold some of the %s until %s, from before the restore; add them after that", former.Pool.describe(), former.Until.UTC().Format(time.RFC3339))
 		}
 	}
 	return nil

@@ -17,10 +17,11 @@ var hiddenHost = netip.AddrFrom4([4]byte{127, 255, 255, 254})
 func (f *File) Public() File {
 	public := f.Clone()
 	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
-	public.Level, public.Partners = min(f.Level, level.OfPhones), nil
+	public.Level, public.Partners, public.FormerIMSRanges = min(f.Level, level.OfPhones), nil, nil
 	public.Layout = f.Layout.forPhones()
 	var hidden uint16 // gateway nodes, each of which needs an address of its own
 	for i, c := range public.Cores {
+		public.Cores[i].Capacity.TransitCalls = 0
 		if c.Kind == Edge {
 			public.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}
 		}

@@ -101,7 +101,7 @@ func (t *Topology) Succeeds(old *Topology) error {
 		return fmt.Errorf("the lease cannot change from %v to %v by hand: run `baton apply`", old.Lease, t.Lease)
 	}
 	return cmp.Or(t.keepsCores(old, applied), compare(old.founding(), t.founding()), t.keepsLayout(old),
-		t.keepsLevel(old), t.keepsOut(old), t.keepsIncarnations(old), t.KeepsPartners(&old.File))
+		t.keepsLevel(old), t.keepsIMSRanges(old), t.keepsOut(old), t.keepsIncarnations(old), t.KeepsPartners(&old.File))
 }
 
 // keepsCores fails if t lacks something of old that stored state rests on, or if it has grown without `baton apply`. It reads only t's cores.

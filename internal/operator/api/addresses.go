@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"baton/internal/base/fanout"
@@ -94,19 +96,45 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found []a
 	if err != nil {
 		return nil, nil, err
 	}
-	allocated, _ := s.node.Topology().Allocated(session.AddressOf(address))
-	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
-		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: allocated}))
-	})
-	for _, a := range assignment.Assignments(records) {
-		if in.At.IsZero() || a.Overlaps(from, to, time.Now().UnixMilli()) {
-			found = append(found, a)
-		}
+	if in.At.IsZero() {
+		from, to = 0, math.MaxInt64
 	}
+	asked := session.AddressOf(address)
+	sources := append(s.node.Topology().SourcesOf(asked), federation.Source{Allocated: asked})
+	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) (records []assignment.Record, err error) {
+		for i, source := range sources {
+			if slices.ContainsFunc(sources[:i], func(s federation.Source) bool { return s.Allocated == source.Allocated }) {
+				continue
+			}
+			more, err := recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: source.Allocated}))
+			if records = append(records, more...); err != nil {
+				return records, err
+			}
+		}
+		return records, nil
+	})
+	found = assignmentsFrom(sources, records, from, to)
 	if len(found) == 0 {
 		return nil, silent, notFoundUnless(silent, "no session is known to have had that address then; records are kept for eight days")
 	}
 	return found, silent, nil
+}
+
+// assignmentsFrom returns those that had one of the sources within a period, while it stood for the address.
+func assignmentsFrom(sources []federation.Source, records []assignment.Record, fromUnixMs, toUnixMs int64) (found []assignment.Assignment) {
+	for _, source := range sources {
+		from, to := max(fromUnixMs, source.From.UnixMilli()), toUnixMs
+		if !source.Until.IsZero() {
+			to = min(to, source.Until.UnixMilli())
+		}
+		own := slices.DeleteFunc(slices.Clone(records), func(r assignment.Record) bool { return r.Address != source.Allocated })
+		for _, a := range assignment.Assignments(own) {
+			if from <= to && a.Overlaps(from, to, time.Now().UnixMilli()) && !slices.Contains(found, a) {
+				found = append(found, a)
+			}
+		}
+	}
+	return found
 }
 
 // markedAssignments describes them, and marks those of an IMSI's earlier holders.

@@ -170,3 +170,28 @@ func TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4013. The ranges changed at second 10, between two sessions' emergencies.
+func TestAnIMSAddressIsReadByTheRangesOfItsTime(t *testing.T) {
+	const other = "001010000000002"
+	f, _ := withRegisters(t, []assignment.Record{
+		recordAt(-9, assignment.Assigned, 1, testIMSI), recordAt(1, assignment.Emergency, 1, testIMSI), recordAt(2, assignment.Released, 1, testIMSI),
+		recordAt(3000, assignment.Assigned, 2, other), recordAt(3001, assignment.Emergency, 2, other),
+	})
+	f.topology.Access.IMS.PCSCF = []netip.Addr{netip.MustParseAddr("192.0.2.60")}
+	old := f.topology.File
+	f.topology.Access.IMS.Addresses, f.topology.Access.IMS.EmergencyAddresses = new(netip.MustParsePrefix("10.0.0.0/10")), new(netip.MustParsePrefix("10.192.0.0/10"))
+	f.topology.InheritIMSRanges(&old, someMinute.Add(10*time.Second))
+	for address, want := range map[string]string{"10.64.0.1": testIMSI, "10.128.0.1": testIMSI, "10.0.0.1": other, "10.192.0.1": other} {
+		var got model.Assignments
+		must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/addresses/"+address, "").Body.Bytes(), &got))
+		if len(got.Assignments) != 1 || got.Assignments[0].IMSI != want {
+			t.Errorf("%s was held by %+v, and not by %s alone", address, got.Assignments, want)
+		}
+	}
+	var page model.Emergencies
+	must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/emergencies", "").Body.Bytes(), &page))
+	if len(page.Uses) != 2 || page.Uses[0].SOSAddress != "10.192.0.1" || page.Uses[1].SOSAddress != "10.128.0.1" {
+		t.Errorf("the uses are %+v", page.Uses)
+	}
+}

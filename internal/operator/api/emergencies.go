@@ -67,8 +67,8 @@ func (s *server) usesOf(ctx context.Context, records []assignment.Record, silent
 			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
 		}
-		if t.HasIMS() {
-			uses[i].SOSAddress = t.AddressIn(session.SOS, r.Address).String()
+		if sos, ok := t.AddressAt(session.SOS, r.Address, time.UnixMilli(r.UnixMs)); ok {
+			uses[i].SOSAddress = sos.String()
 		}
 		mentions[i] = mention{r, &uses[i].Holder}
 	}

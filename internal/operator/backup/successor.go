@@ -75,6 +75,10 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		lost = max(lost, was.Restore.LostSeconds+uint64(since.Seconds()))
 		made = slices.MaxFunc([]time.Time{made, was.Made().Add(time.Second)}, time.Time.Compare)
 	}
+	if err := leaveIMSRanges(f, now); err != nil {
+		return err
+	}
+	f.InheritIMSRanges(&old.File, now)
 	if free := stopped.Add(old.Lease + session.AddressLifetime); b.anyPoolHeld && now.Before(free) {
 		return fmt.Errorf("--keys-from has no %s, so an earlier restore cannot be ruled out, whose phones may hold addresses of any pool until %s; "+
 			"wait until then, or give a --pool that no federation of these SIMs has had, with --pool-never-used", federation.FileName, free.Add(time.Second).UTC().Format(time.RFC3339))
@@ -127,8 +131,6 @@ func (b *Backup) ReachesPhones(t *federation.Topology) bool {
 // leavePools fails if f has an address that a phone of the forerunner, or of one before that, may still hold.
 // Otherwise f takes note of those, for its own successors.
 func (was forerunner) leavePools(f *federation.File, stopped, now time.Time) error {
-	// A plane serves for a lease after its homes have gone, and a phone keeps its address for longer still.
-	lasts := was.Lease + session.AddressLifetime
 	remedy := "wait until then, or give the new federation other addresses with --pool"
 	if was.path != "" && was.Restore.Backup != "" && stopped.Before(was.Made()) {
 		stopped, remedy = now, fmt.Sprintf("--stopped-at is before that federation was made, at %s; say when it stopped, or give the new one other addresses with --pool", was.Made().UTC().Format(time.RFC3339))
@@ -136,24 +138,36 @@ func (was forerunner) leavePools(f *federation.File, stopped, now time.Time) err
 	if filepath.Base(filepath.Dir(was.path)) == successorsDir {
 		remedy += fmt.Sprintf(". If the federation in %s never served a phone, delete that file", was.path)
 	}
-	held := slices.Clone(was.FormerPools)
-	for _, id := range was.Grounds {
-		for _, pool := range was.Core(id).Pools() {
-			held = append(held, federation.FormerPool{Pool: pool, Until: stopped.Add(lasts + time.Second - 1).Truncate(time.Second).UTC()})
+	held := slices.DeleteFunc(was.HeldAfter(stopped), func(h federation.FormerPool) bool { return !now.Before(h.Until) })
+	for _, c := range f.Cores {
+		if h, found := federation.FirstHeld(held, c.Pools(), now); found {
+			return fmt.Errorf("phones may hold addresses of the old pool of %d from %v until %s; %s", h.Pool.Size, h.Pool.First, h.Until.UTC().Format(time.RFC3339), remedy)
 		}
 	}
-	for _, pool := range held {
-		if !now.Before(pool.Until) {
-			continue
-		}
-		if slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return slices.ContainsFunc(c.Pools(), pool.Pool.Overlaps) }) {
-			return fmt.Errorf("phones may hold addresses of the old pool of %d from %v until %s; %s", pool.Pool.Size, pool.Pool.First, pool.Until.UTC().Format(time.RFC3339), remedy)
-		}
-		if !slices.Contains(f.FormerPools, pool) {
-			f.FormerPools = append(f.FormerPools, pool)
+	for _, h := range held {
+		if !slices.Contains(f.FormerPools, h) {
+			f.FormerPools = append(f.FormerPools, h)
 		}
 	}
 	return nil
+}
+
+// ErrNoIMSRanges means that the private addresses which no phone holds are too few for the IMS and emergency sessions of such wide pools.
+var ErrNoIMSRanges = errors.New("no private ranges as wide as the pools are free")
+
+// leaveIMSRanges fails if f's IMS or emergency addresses are among its former pools. It chooses other ranges in place of the default ones.
+func leaveIMSRanges(f *federation.File, now time.Time) error {
+	h, found := federation.FirstHeld(f.FormerPools, f.DerivedPools(), now)
+	defaults := f.Access.IMS.Addresses == nil && f.Access.IMS.EmergencyAddresses == nil
+	if !found || defaults && f.ChooseIMSRanges() {
+		return nil
+	}
+	err := fmt.Errorf("phones may hold the %d addresses from %v until %s; wait until then, or give --from a file with other addresses and emergency_addresses under access.ims",
+		h.Pool.Size, h.Pool.First, h.Until.UTC().Format(time.RFC3339))
+	if defaults {
+		return fmt.Errorf("%w: %w", ErrNoIMSRanges, err)
+	}
+	return err
 }
 
 // CheckStopped fails if anything still listens at the API address of a ground node of one of the old federations.

@@ -222,7 +222,7 @@ func (p *placer) addGateways(f *federation.File) error {
 func ReadLayout(path string) (f federation.File, err error) {
 	err = yamlfile.Load(path, &f, func() error {
 		f.HomePublicKey, f.Generation, f.Restore, f.Revision, f.Credentials = "", 0, federation.Restore{}, 0, nil
-		f.TopUpsKnownFrom, f.FormerPools = time.Time{}, nil
+		f.TopUpsKnownFrom, f.FormerPools, f.FormerIMSRanges = time.Time{}, nil, nil
 		_, err := complete(f, HomeKeys{})
 		return err
 	})

@@ -39,6 +39,9 @@ func (r *Reshaper) commit(ctx context.Context, old, t *federation.Topology) (*fe
 	if err != nil {
 		return nil, err
 	}
+	if _, err := signPublic(r.Machine.Dir, t); err != nil { // before a revision is given to a file that phones would refuse
+		return nil, err
+	}
 	if err := t.Save(filepath.Join(r.Machine.Dir, draftFile)); err != nil {
 		return nil, err
 	}
@@ -96,6 +99,9 @@ func (r *Reshaper) offerDocuments(ctx context.Context, nodes []session.NodeID, d
 func signDocument(sign signed.Signer, kind signed.Kind, f federation.File) (signed.Document, error) {
 	text, err := yamlfile.Encode(f)
 	if err != nil {
+		return signed.Document{}, err
+	}
+	if _, err := federation.Parse(federation.FileName, text); err != nil { // or its readers would refuse it
 		return signed.Document{}, err
 	}
 	return signed.Sign(sign, kind, f.Revision, text)

@@ -39,7 +39,7 @@ type copies struct {
 // settingsOf returns a digest of all in a file that a copy could undo.
 func settingsOf(t *federation.Topology) string {
 	f := t.File
-	f.Revision, f.Level, f.AuthorityKey, f.Credentials, f.Layout = 0, 0, "", nil, nil
+	f.Revision, f.Level, f.AuthorityKey, f.Credentials, f.Layout, f.FormerIMSRanges = 0, 0, "", nil, nil, nil
 	return f.Digest()
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/operator/api/model"
@@ -32,16 +31,6 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 	}
 	if err := federation.CheckRoutable(p.wish.Ranges()[len(p.from.Ranges()):]); err != nil {
 		return err
-	}
-	if err := p.from.CheckFormerPools(p.wish.Ranges()[len(p.from.Ranges()):], time.Now()); err != nil {
-		return err
-	}
-	for _, edge := range p.wish.Edges() {
-		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
-		closes := func(s session.ShardID) bool { return p.wish.Leaving(s) && p.from.TakesSessions(s) }
-		if was != nil && !p.from.AtLevel(level.V6) && (c.Kind == federation.Plane && len(c.Shards) != len(was.Shards) || slices.ContainsFunc(c.ShardIDs(), closes)) {
-			return fmt.Errorf("%s has an edge, so run `baton upgrade finalise` before you resize it", c.Name)
-		}
 	}
 	outside := slices.DeleteFunc(p.wish.Nodes(), func(id session.NodeID) bool {
 		return p.from.Node(id) != nil && p.from.CheckOutsidePools([]session.NodeID{id}) != nil

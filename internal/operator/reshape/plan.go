@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -82,6 +83,7 @@ func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 		}
 	}
 	f.KeepOrbitalPlanes(from)
+	f.InheritIMSRanges(&from.File, time.Now())
 	if err := f.Announce(from); err != nil {
 		return nil, err
 	}
@@ -134,6 +136,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 		return err
 	}
 	if err := p.wish.CheckOutsidePools(placedAnew(p.from, p.wish)); err != nil {
+		return err
+	}
+	if err := p.wish.CheckNewAddresses(&p.from.File, time.Now()); err != nil {
 		return err
 	}
 	if err := r.checkLayout(p); err != nil {

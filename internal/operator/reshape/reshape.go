@@ -60,6 +60,7 @@ type Reshaper struct {
 // Apply carries out a plan. It returns the nodes that it had no need of and that have not taken the new file.
 func (r *Reshaper) Apply(ctx context.Context, p *Plan) (behind []session.NodeID, err error) {
 	r.goBy(p.from)
+	p.wish.InheritIMSRanges(&p.from.File, time.Now()) // the operator may have read the plan for long
 	if err := r.resume(ctx, restarts(p.from, p.wish)); err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
@@ -88,7 +87,7 @@ func (r *Reshaper) drainCores(ctx context.Context) error {
 
 // shutCores has them stay empty, once nothing else holds up their removal.
 func (r *Reshaper) shutCores(ctx context.Context) error {
-	going, last := r.coresToDrain(), model.Drain{On: true, Last: r.topology().AtLevel(level.V6)}
+	going, last := r.coresToDrain(), model.Drain{On: true, Last: true}
 	return drain(ctx, r.Client, going, last, r.Machine.Patience, r.quietFor(shardsIn(going)), r.Say)
 }
 

@@ -1,0 +1,52 @@
+package federation_test
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+)
+
+// withRanges returns what `baton apply` would publish after old, and its verdict.
+func withRanges(t *testing.T, old *federation.Topology, ims, sos string, at time.Time) (*federation.Topology, error) {
+	f := old.Clone()
+	f.Access.IMS.Addresses, f.Access.IMS.EmergencyAddresses = new(netip.MustParsePrefix(ims)), new(netip.MustParsePrefix(sos))
+	f.InheritIMSRanges(&old.File, at)
+	return topologyOf(t, f), f.CheckNewAddresses(&old.File, at)
+}
+
+// Bug 4007.
+func TestAChangeOfRangesGivesOutNoAddressThatAPhoneMayHold(t *testing.T) {
+	const ims, sos, spare = "10.64.0.0/10", "10.128.0.0/10", "10.192.0.0/10"
+	now, first := time.Now(), savedAndLoaded(t, withIMS)
+	want := func(what, verdict string, err error) {
+		t.Helper()
+		if !strings.Contains(fmt.Sprint(err), verdict) {
+			t.Errorf("%s: got %v, want %s", what, err, verdict)
+		}
+	}
+	try := func(what, verdict string, old *federation.Topology, ims, sos string, after time.Duration) *federation.Topology {
+		t.Helper()
+		next, err := withRanges(t, old, ims, sos, now.Add(after))
+		want(what, verdict, err)
+		return next
+	}
+	try("before an upgrade is finalised", "needs level 7", first, spare, sos, 0)
+	first.Level = level.V7
+	try("a swap", "phones may hold", first, sos, ims, 0)
+	moved := try("a new range", "<nil>", first, spare, sos, 0)
+	try("the old range, for emergencies", "phones may hold", moved, spare, ims, time.Minute)
+	try("that, an hour later", "<nil>", moved, spare, ims, time.Hour)
+	try("the way back", "<nil>", moved, ims, sos, time.Minute)
+
+	want("by apply", "<nil>", moved.Succeeds(first))
+	moved.FormerIMSRanges = nil
+	want("by hand", "cannot change by hand", moved.Succeeds(first))
+
+	first.FormerPools = []federation.FormerPool{{Pool: federation.Pool{First: netip.MustParseAddr("10.192.0.0"), Size: 1 << 22}, Until: now.Add(time.Hour)}}
+	try("a pool from before a restore", "phones may hold", first, spare, sos, 0)
+}
