@@ -9,7 +9,6 @@ import (
 	"baton/internal/base/table"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/records"
-	"baton/internal/model/level"
 	"baton/internal/protocol/peer"
 )
 
@@ -36,7 +35,7 @@ func (e *Edge) newID() (_ n2.AMFID, guessed bool) {
 	s.Lock()
 	defer s.Unlock()
 	if s.last == 0 {
-		s.last, s.guessed = uint64(e.random()), e.topology.AtLevel(level.V6)
+		s.last, s.guessed = uint64(e.random()), true
 	}
 	for {
 		s.last++
@@ -111,7 +110,7 @@ func (e *Edge) tendSerials() {
 		return
 	}
 	e.names.changed = e.names.changed || s.last/serialsPerWrite != s.listed/serialsPerWrite
-	if s.last+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt || !e.topology.AtLevel(level.V6) {
+	if s.last+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt {
 		return
 	}
 	if s.request == 0 {

@@ -13,7 +13,6 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -130,58 +129,6 @@ func TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM(t *testing.T) {
 	r.wait(3 * second)
 	r.require(r.a.Status().Registered == 1, "its own edge has lost it")
 	r.ping(p)
-}
-
-// Bug 2721.
-func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAReplacedEdgeThatIsBehind(t *testing.T) {
-	for name, known := range map[string]func(wideRig, *site){
-		"its keeper names that edge": func(wideRig, *site) {},
-		"it has no copy, and that edge has never spoken": func(r wideRig, _ *site) {
-			r.a.do(func() { r.a.DropCopyOfFirst(r.Now()) })
-		},
-		"it has no copy, and that edge has spoken before": func(r wideRig, at *site) {
-			r.a.do(func() {
-				r.a.DropCopyOfFirst(r.Now())
-				r.a.FirstProxy().Say(r.Now(), at.id, nil)
-			})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			file := wideFile()
-			file.Level = level.V5
-			r := newWideRigOf(t, file)
-			p := r.sleepers(1, 7)[0]
-			at := r.under(false)
-			known(r, at.site)
-			r.wait(100 * ms)
-			feed := r.starve(r.a)
-			r.wait(100 * ms)
-			p.Camp(at.GNB)
-			r.sendUp(p, false)
-			r.wait(4 * second)
-			feed()
-			r.Await(5*second, "the UE is served", p.Serving)
-			r.requireUnbroken(p)
-			r.ping(p)
-		})
-	}
-}
-
-// Bug 2721. An edge of the last release is silent too, but within reach.
-func TestBeforeAnUpgradeIsFinalisedAUEWaitsForAnEdgeThatHasStalled(t *testing.T) {
-	file := wideFile()
-	file.Level = level.V5
-	r := newWideRigOf(t, file)
-	p := r.sleepers(1, 7)[0]
-	r.a.do(func() { r.a.DropCopyOfFirst(r.Now()) })
-	r.wait(100 * ms)
-	r.cutOff(r.a.id)
-	p.Camp(r.under(false).GNB)
-	r.sendUp(p, false)
-	r.wait(4 * second)
-	r.Drop = nil
-	r.Await(5*second, "the UE is served", p.Serving)
-	r.requireUnbroken(p)
 }
 
 func TestAStrangerIsFoundWithNoWordToMostEdges(t *testing.T) {

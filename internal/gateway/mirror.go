@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -56,10 +55,7 @@ func newMirror() mirror {
 
 // findSiblings follows a change of the federation.
 func (g *Gateway) findSiblings() {
-	var siblings []session.NodeID
-	if t := g.links.Topology; t.AtLevel(level.V6) {
-		siblings = t.GatewaySiblings(g.links.Self)
-	}
+	siblings := g.links.Topology.GatewaySiblings(g.links.Self)
 	m := &g.mirror
 	if !slices.Equal(slices.Sorted(slices.Values(siblings)), slices.Sorted(slices.Values(m.siblings))) {
 		m.siblings, m.heardAt, m.sentSince, m.risenSince = siblings, 0, mono.Never, mono.Never

@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -117,7 +116,7 @@ func (u *unlogged) code(c *wire.Codec) {
 
 func (p *phone) acknowledgeLetter(m text.Acknowledgement) {
 	p.tellMailbox(m.Signal())
-	if p.relayed != nil && p.cfg.Topology.AtLevel(level.V6) {
+	if p.relayed != nil {
 		p.texts.unlogged = unlogged{m, acknowledgementRepeats, p.now.Add(textRetry)}
 		p.wake(p.texts.unlogged.at)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -393,10 +392,6 @@ func (p *phone) noteRefusal(cause session.Cause) {
 
 // noteTrouble keeps the latest for the next core that serves the phone.
 func (p *phone) noteTrouble(news trouble) {
-	isNew := news.Epoch != 0 || news.Symptom > session.SymptomGatewayLost
-	if isNew && p.relayed != nil && !p.cfg.Topology.AtLevel(level.V6) { // a native phone's file does not say
-		return
-	}
 	due := p.troubled().queue.add(p.now, news)
 	if p.state == served {
 		p.wake(due)

@@ -9,7 +9,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -82,22 +81,6 @@ func TestFinalisingLeavesNoEntryOfTheEarlierLevelOnADisk(t *testing.T) {
 func TestANewFederationLogsTheNewestLevel(t *testing.T) {
 	w := newWorld(t, 1, oneOnGround, oneInOrbit)
 	w.wantLevel(level.Newest, w.nodes...)
-}
-
-func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) {
-	w := newOldWorld(t, oneOnGround, oneInOrbit)
-	home, plane := w.nodes[0], w.nodes[1]
-	w.lost = func(_, _ session.NodeID) bool { return true }
-	counts, feed := stream.Key{Peer: plane.id.Shard(), Lane: stream.Counts}, stream.Key{Peer: firstHome, Lane: stream.Feed}
-
-	home.Receive(plane.id, envelopeOf(batchOf(stream.Counts, peer.CountEntries.Append(nil, &peer.Witnessed{}))))
-	plane.Receive(home.id, envelopeOf(batchOf(stream.Feed, peer.FeedEntries.Append(nil, &peer.Level6{}))))
-	w.run(time.Second)
-	w.wantLevel(level.Previous, home)
-	w.wantLevel(level.V6, plane)
-	if home.machine.streams.Next(counts) != 0 || plane.machine.streams.Next(feed) != 1 {
-		t.Error("the home has taken the plane's batch, or the plane has not taken the home's")
-	}
 }
 
 // Bug 1930.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"baton/internal/control/home"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -22,7 +21,7 @@ func (s *Shard) page(id session.ID) {
 				s.pageThrough(core, id, &page)
 			}
 		}
-		if t.AtLevel(level.V6) && t.HasEdgeAt(page.Radio) {
+		if t.HasEdgeAt(page.Radio) {
 			for _, edge := range t.Edges() {
 				s.post.toEdge(edge, &peer.Sought{Session: id})
 			}

@@ -182,9 +182,7 @@ func (s *Shard) SetTopology(t *federation.Topology) {
 	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
 	s.leases.SetSiblings(t.Siblings(s.cfg.Self))
 	s.leases.Forget(t.Gone)
-	if t.AtLevel(level.V6) {
-		s.leases.RequireTime(s.cfg.Self.Shard())
-	}
+	s.leases.RequireTime(s.cfg.Self.Shard())
 	for _, home := range t.Homes { // a call whose core has died has no time to wait for a first lease
 		s.leases.Want(home)
 	}

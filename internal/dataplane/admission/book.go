@@ -321,9 +321,7 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	for _, l := range b.links {
 		b.tendLink(now, tick, l, reports)
 	}
-	if s.SharesProofs {
-		reports[0].Proof = b.machine.proof(now)
-	}
+	reports[0].Proof = b.machine.proof(now)
 	b.tellSiblings(now, reports[0])
 }
 

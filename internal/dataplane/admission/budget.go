@@ -36,8 +36,6 @@ type Supply struct {
 	Queue, Waited time.Duration
 	// DatagramsPerS is what it now receives or sends, whichever is more, leaving out those of data.
 	DatagramsPerS float64
-	// SharesProofs says that its siblings can read a Proof.
-	SharesProofs bool
 }
 
 // fit returns how many calls fit in a supply, or Unlimited if either figure is not known.

@@ -74,7 +74,6 @@ func TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget(t *testing.T) {
 		if calls >= slowBudget/4 { // or it has time to spare, and so no measure
 			supply = slowSupply
 		}
-		supply.SharesProofs = true
 		return supply
 	}
 	s.dial(10*slowBudget, time.Second)
@@ -104,7 +103,6 @@ func TestAReplicaThatHasRestartedKeepsToItsSiblingsBudget(t *testing.T) {
 func TestReplicasThatRestartInTurnKeepNoBudgetAlive(t *testing.T) {
 	s, _ := filledSlowly()
 	supply := slowSupply
-	supply.SharesProofs = true
 	s.supply = func(int) Supply { return supply }
 	s.run(time.Second)
 	supply.Level = 0

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -100,7 +99,7 @@ func (p *Path) saveLater(b *bearer) {
 	if t.meter.Unsaved() && t.unsavedAt == 0 {
 		t.unsavedAt = p.now()
 	}
-	if !t.queued && (t.unsavedAt != 0 || t.meter.MayOweFigure() && p.links.Topology.AtLevel(level.V6)) {
+	if !t.queued && (t.unsavedAt != 0 || t.meter.MayOweFigure()) {
 		t.queued = true
 		p.readings = append(p.readings, timer{b: b, at: p.now().Add(lookEvery) / saveTick * saveTick})
 	}
@@ -113,9 +112,7 @@ func (p *Path) readingDue(due timer) {
 	}
 	t.queued = false
 	p.renewKey(b)
-	if p.links.Topology.AtLevel(level.V6) {
-		t.meter.LookForReport(p.now())
-	}
+	t.meter.LookForReport(p.now())
 	if t.unsavedAt != 0 && p.now().Sub(t.unsavedAt) > p.patience(b)-lookEvery {
 		p.save(b)
 	}

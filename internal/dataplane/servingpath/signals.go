@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/stats"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -106,13 +105,10 @@ func (p *Path) troubled(b *bearer, m *radio.Trouble) {
 	if !m.Symptom.OfPhone() {
 		m.Symptom = session.SymptomNone
 	}
-	if t := p.links.Topology; m.Symptom == session.SymptomCoreSilent && t.HasEdgeAt(b.Radio) && t.AtLevel(level.V6) {
+	if m.Symptom == session.SymptomCoreSilent && p.links.Topology.HasEdgeAt(b.Radio) {
 		m.Symptom = session.SymptomEdgeUnanswered
 	}
 	p.control.Troubled(b.ID, m)
-	if !p.links.Topology.AtLevel(level.V6) && p.within(homeNearFor, p.renewedAt[b.Lessor()]) { // or the report waits only in this process, so the phone keeps it too
-		p.signal(b, &radio.Noted{Number: m.Number})
-	}
 }
 
 func (p *Path) takeRequest(b *bearer, signal wire.Coder) {

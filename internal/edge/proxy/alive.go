@@ -4,7 +4,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/peer"
@@ -63,7 +62,7 @@ func (p *Proxy) sayAlive() mono.Time {
 	u.beats++
 	for i := range p.topology.Core(p.core).Shards {
 		shard := p.core.Shard(i)
-		if p.lane != 0 || !p.topology.AtLevel(level.V6) || p.topology.Gone(shard) {
+		if p.lane != 0 || p.topology.Gone(shard) {
 			continue
 		}
 		if to := p.mesh.Pick(p.now, shard, u.beats%p.topology.Replicas(shard)); p.mesh.Usable(p.now, to) && p.mesh.Backlog(to, mesh.Bulk) == 0 {

@@ -261,7 +261,7 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 		return
 	}
 	p := m.want(now, from, visitFor)
-	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, byte(m.withPriority(m.chart.controlMark()))|kindWelcome, m.self, id), m.introduction(now, p))
+	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, byte(withPriority(m.chart.controlMark()))|kindWelcome, m.self, id), m.introduction(now, p))
 	if err != nil {
 		m.count[forged]++
 		return

@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/model/level"
 )
 
 // Votes, leases and bars are messages, and must not wait in a busy node's socket behind its calls. So their segments share no datagram
@@ -36,19 +35,13 @@ func (c class) mark() udp.Mark { return udp.Mark(c & udp.MarkMask) }
 // classFor returns the class of a bundle that leaves with that mark.
 func (m *Mesh) classFor(b *bundle, mark udp.Mark) class {
 	if b.frames == 0 {
-		return m.withPriority(mark)
+		return withPriority(mark)
 	}
 	return class(mark)
 }
 
 // withPriority is also for a welcome: a node that has just started has a backlog, and no message passes that until it has keys.
-// The previous release would reject a datagram that has priority.
-func (m *Mesh) withPriority(mark udp.Mark) class {
-	if m.chart.topology.AtLevel(level.V6) {
-		return class(mark) | udp.Priority
-	}
-	return class(mark)
-}
+func withPriority(mark udp.Mark) class { return class(mark) | udp.Priority }
 
 // head is what a report needs to know of a datagram.
 type head struct {

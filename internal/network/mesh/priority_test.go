@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/udp"
-	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -80,26 +77,5 @@ func TestFramesThatMessagesHaveOvertakenAreNotReportedLost(t *testing.T) {
 	}
 	if age := n.now.Sub(a.Confirmations(b.id).Latest); age < b.behind {
 		t.Errorf("the messages hide its queue: it has confirmed what left %v ago", age)
-	}
-}
-
-func TestNoDatagramHasPriorityWhileTheLastReleaseMayRun(t *testing.T) {
-	t.Parallel()
-	for l, want := range map[level.Level]bool{level.V5: false, level.V6: true} {
-		n, got := newNetwork(t, 1, 1, 1), false
-		file := n.topology.File
-		file.Level = l
-		n.topology = must(federation.New(file))(t)
-		for _, d := range n.nodes {
-			d.SetTopology(n.topology)
-		}
-		n.tap = func(_, _ session.NodeID, datagram []byte) { got = got || udp.HasPriority(datagram) }
-		a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
-		received := collect(b)
-		a.send(b, Bulk, numbered(0, 100))
-		n.run(time.Second)
-		if got != want || len(*received) != 1 {
-			t.Errorf("at level %d: priority is %v, and %d messages came", l, got, len(*received))
-		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -47,9 +46,7 @@ func (m *Mesh) Full(id session.NodeID) bool {
 
 func (m *Mesh) roomFor(now mono.Time, p *peer) room {
 	r := room{level: max(m.level, p.table.callsShedBelow(now))}
-	if (m.full || m.steal != 0) && m.chart.topology.AtLevel(level.V6) {
-		r.full, r.steal = m.full, m.steal
-	}
+	r.full, r.steal = m.full, m.steal
 	passage := p.table.passes(now)
 	if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
 		passage = cmp.Or(passage, p.table.faint(now))

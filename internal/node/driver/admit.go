@@ -9,7 +9,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/triage"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/radio"
@@ -81,7 +80,6 @@ func (l *PacketLoop) tickBook() {
 		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
 		PacketsPerS: l.pressure.Capacity(), Level: l.governor.Level(), Unfit: l.governor.Unfit(),
 		Queue: l.pressure.Queue(), Waited: l.pressure.Waited(), DatagramsPerS: p.datagramsPerS,
-		SharesProofs: l.path.Topology().AtLevel(level.V6),
 	})
 	p.full.Store(p.book.Full())
 	if !l.inOrbit {

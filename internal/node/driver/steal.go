@@ -6,7 +6,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 )
 
 // steal is how much of their time this node's machine and its siblings' lose. The mesh moves calls by it, and the replica the leadership.
@@ -30,11 +29,8 @@ func (l *PacketLoop) measureSteal(wokeAt mono.Time, datagrams []udp.Datagram) {
 	l.steal.meter.Woke(wokeAt, slept.at, max(slept.notBefore, slept.next))
 }
 
-// shareSteal tells the mesh and the control loop. Below level 6 no sibling says what it loses, and would pass for sound.
+// shareSteal tells the mesh and the control loop.
 func (l *PacketLoop) shareSteal() {
-	if !l.path.Topology().AtLevel(level.V6) {
-		return
-	}
 	l.mesh.SetSteal(l.steal.meter.Steal())
 	for replica := range l.replicas {
 		l.steal.replicas[replica].Store(uint32(l.mesh.Steal(l.self.Shard().Node(replica))))

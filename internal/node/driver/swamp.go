@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/model/level"
 )
 
 // swampedAfter is a wait after which every packet is dropped, and every phone has repeated its signal.
@@ -21,7 +20,7 @@ func (l *PacketLoop) dropSwamped(datagrams []udp.Datagram) []udp.Datagram {
 		return datagrams
 	}
 	l.swampedAt = min(l.swampedAt, l.now)
-	if l.now.Sub(l.swampedAt) < swampedAfter || !l.path.Topology().AtLevel(level.V6) { // before that, messages are among them
+	if l.now.Sub(l.swampedAt) < swampedAfter {
 		return datagrams
 	}
 	for len(datagrams) > 0 && datagrams[0].Waited > swampedAfter {

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -78,8 +77,7 @@ func (s *server) coreRoutes() {
 	route(s, changes, http.MethodPut, "/v1/cores/{core}/drain", "drain", "Make a core send its phones away and take no more, or end that",
 		func(ctx context.Context, in *coreBody[model.Drain]) (*nothing, error) {
 			audit(ctx, in.Body)
-			last := in.Body.Last && s.node.Topology().AtLevel(level.V6) // the last release would read it as On
-			return nil, s.tellCore(ctx, in.Core, admin.Drain{On: in.Body.On, Last: last})
+			return nil, s.tellCore(ctx, in.Core, admin.Drain{On: in.Body.On, Last: in.Body.Last})
 		})
 }
 

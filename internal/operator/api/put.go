@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -90,7 +89,7 @@ func (s *server) putBy(ctx context.Context, each round) ([]admin.Result, error) 
 	ctx = forBody(ctx, &named)
 	b := s.newBatch(ctx, len(subscribers), func(i int) session.IMSI { return subscribers[i].IMSI })
 	floors := model.MarginsFor(s.node.Topology().Restore.LostSeconds)
-	unkeyed := repeatOf(ctx).key == "" && s.node.Topology().AtLevel(level.V6)
+	unkeyed := repeatOf(ctx).key == ""
 	for i := range subscribers {
 		floors.Lift(&subscribers[i].Subscriber)
 		subscribers[i].Terms &^= admin.Unkeyed // the compact form could state it

@@ -191,8 +191,8 @@ func (h texter) Saved(_ mono.Time, _ phone.Index, label string) { h.w.noteSaved(
 
 func (w *world) noteSaved(label string, saved bool) {
 	t := w.textNamed(label)
-	t.saved, t.late = saved, w.texting.deleted[t.sender()] && (w.firstLevel != 0 || text.Segments(t.body) > 1)
-	if saved && t.ahead == 0 && w.firstLevel == 0 {
+	t.saved, t.late = saved, w.texting.deleted[t.sender()] && text.Segments(t.body) > 1
+	if saved && t.ahead == 0 {
 		t.ahead = len(w.texting.texts)
 	}
 }

@@ -178,36 +178,10 @@ func TestAnAcknowledgementInACutOutlivesEveryReplica(t *testing.T) {
 	})
 }
 
-func TestAnUpgradeLosesNoTextThatACutOffCoreHasSaved(t *testing.T) {
-	for seed := range uint64(3) {
-		w := newWorld(seed, nil)
-		w.firstLevel = level.V5
-		if v := w.play(func() {
-			w.build(usual())
-			s := scene{w}
-			a, b := s.correspondents()
-			heal := s.isolate(planeA)
-			first := s.savedText(a, b)
-			s.finalise()
-			s.run(6 * second)
-			s.move(a, 2*second, planeB)
-			s.servedBy(a, planeB, time.Minute)
-			later := s.savedText(a, b)
-			s.run(3 * second)
-			heal()
-			s.delivered(later, 20*second)
-			s.delivered(first, 0)
-			s.demandTexts()
-		}); v != nil {
-			t.Errorf("seed %d: %v", seed, v)
-		}
-	}
-}
-
 func TestTextingSeedsThroughAnUpgrade(t *testing.T) {
 	run := func(seed uint64, trace io.Writer) Result {
 		c := &chaos{world: newWorld(seed, trace).withTexts()}
-		c.firstLevel = level.V5
+		c.firstLevel = level.Previous
 		c.after(c.between(2*second, 12*second), c.finalise)
 		return c.result()
 	}
