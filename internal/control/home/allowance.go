@@ -77,6 +77,10 @@ func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
 		al.newCredit(sub, bytes+expiring)
 		return
 	}
+	if expiring > 0 && sub.prepaid && sub.rated && sub.hasAttached() && al.AtLevel(level.V7) {
+		al.replaceLasting(sub, min(bytes, math.MaxInt64-min(sub.spent+expiring, math.MaxInt64)))
+		return
+	}
 	parts := al.open(sub)
 	parts.SetLasting(bytes)
 	al.notices.notifyOfChange(sub, &parts)
@@ -84,6 +88,15 @@ func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
 	al.newCredit(sub, uint64(parts.Sum()))
 	al.plans.renewGrace(sub)
 	al.follow(sub)
+}
+
+// replaceLasting sets a balance beside a month or a bundle. Those have yet to pay for bytes that only the phone knows of.
+// So its spend runs on, as through an expiry, and holds keep what would come from them.
+func (al *allowances) replaceLasting(sub *subscriber, bytes uint64) {
+	parts := al.openForCredit(sub)
+	parts.ReplaceLasting(bytes, al.beginRating(sub))
+	sub.denied, sub.slowed = 0, false
+	al.commit(sub, &parts)
 }
 
 // partsMeant returns the parts that a request's balance is about. One that replaces it follows the month of any new plan.

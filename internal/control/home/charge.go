@@ -31,7 +31,11 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balanc
 	if h != nil || sub.prepaid && a.Credit == sub.creditVersion {
 		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carried)
 	} else { // any lasting credit that they were carried under has been replaced
+		had := parts.LeftFor(sub.creditVersion)
 		parts.Draw(bytes, carried)
+		if sub.prepaid && sub.rated && bk.AtLevel(level.V7) { // they were postpaid, and the phone has been allowed what they have just taken
+			parts.Grace = min(parts.Grace+had-min(had, parts.LeftFor(sub.creditVersion)), math.MaxUint32)
+		}
 		bk.allowances.commit(sub, &parts)
 	}
 	bk.noteLateBill(sub, ended, parts.Ended)
@@ -46,11 +50,15 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balanc
 // chargeBalance is charge for bytes of the present credit version. It commits the parts, with the bill of the session between.
 func (bk *books) chargeBalance(row Row, id session.ID, parts *balance.Parts, bytes uint64, carried balance.Moment) {
 	sub := bk.subscribers.at(row)
-	before := sub.balance()
-	if h := bk.holds.holdOf(row, id); h != nil && h.ended.UnixMs != 0 { // so what has covered the hold pays
+	before, h := sub.balance(), bk.holds.holdOf(row, id)
+	if h != nil && h.ended.UnixMs != 0 { // so what has covered the hold pays
 		carried.UnixMs = min(carried.UnixMs, h.ended.UnixMs)
 	}
-	parts.Charge(bytes, carried)
+	if h != nil && h.first != 0 {
+		bk.holds.paidByEnded(h, parts.ChargeBeside(bytes, carried, h.ended.Version))
+	} else {
+		parts.Charge(bytes, carried)
+	}
 	if sub.overdrew || bk.allowances.plans.mayOverdraw(sub) {
 		parts.Forgive(bytes)
 	} else {

@@ -56,6 +56,9 @@ type hold struct {
 
 	ended   balance.Moment // by when its session had ended; zero for a hold from below level 5
 	covered uint64         // of what is still to be billed, the part that a month or a bundle which has ended would pay
+	// From level 7: its session's first rating version, and all that it was allowed. See coverOf.
+	first session.Version
+	limit uint64
 
 	carriedInto session.Version // the later credit version that it binds, or zero: see overdraft.go
 	wakes       session.Epoch   // a rescuer's, until the hold has asked its cores to reckon
@@ -74,8 +77,11 @@ func (h *hold) chargeable(bill uint64) uint64 {
 	return min(bill, h.ceiling)
 }
 
+// open returns what may still be billed.
+func (h *hold) open() uint64 { return h.bytes() - h.billed }
+
 // kept returns what the subscriber's other sessions are not allowed.
-func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.bytes()-h.billed) }
+func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.open()) }
 
 // isPending reports whether the hold keeps a guess that it is about to revise.
 func (h *hold) isPending() bool { return h.beats < holdBeats && h.guess > h.known() }
@@ -118,6 +124,12 @@ type holds struct {
 func (hs *holds) beginNow(h *hold) {
 	if hs.AtLevel(level.V5) {
 		h.ended = momentOf(hs.subscribers.at(h.row).terms(), hs.agreedUnixMs)
+	}
+	if sub := hs.subscribers.at(h.row); sub.rated && h.ending != rescued && hs.AtLevel(level.V7) {
+		h.first, h.limit = cmp.Or(hs.tabs.Get(h.session).FirstRating(h.credit), h.ended.Version), sub.allowed()
+		if parts := hs.bundles.partsOf(sub); h.first != h.ended.Version { // other holds may now keep what it was allowed before an expiry
+			h.limit += min(sub.held(), parts.EndedBytes())
+		}
 	}
 	hs.begin(h)
 }
@@ -204,7 +216,7 @@ func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
 		hs.beginNow(h)
 		hs.awaitEdges(h, hs.sessions.Get(h.session), math.MaxUint32)
-		h.guess = sub.allowed()
+		h.guess = max(sub.allowed(), h.limit)
 		if len(silent) == 0 {
 			h.guess = min(h.guess, hs.knownAndOpen(h))
 		}
@@ -277,10 +289,29 @@ func (hs *holds) beginSpend(row Row, last *session.LastSpend) {
 		}
 	}
 	remembers := hs.holdFor(row, session.Account{Session: last.Session, Credit: last.CreditVersion})
-	hs.takeWord(remembers, min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
+	hs.takeWord(remembers, hs.credible(sub, last.Bytes), hs.credible(sub, last.Open))
 	sub.inSession = true
 	if sub.prepaid && sub.latest != 0 { // its allowance may not be the last one's
 		sub.version++
+	}
+}
+
+// credible cuts a stated spend down to all that there was to spend. The allowance has lost what has ended, and will yet pay for some of it.
+func (hs *holds) credible(sub *subscriber, bytes uint64) uint64 {
+	if bytes <= sub.allowance || !sub.rated || !hs.AtLevel(level.V7) {
+		return min(bytes, sub.allowance)
+	}
+	parts := hs.bundles.partsOf(sub)
+	return sub.allowance + min(bytes-sub.allowance, parts.EndedBytes())
+}
+
+// paidByEnded precedes a bill of so many bytes, which credit has paid that had ended before the hold's session did.
+// They were never in its limit, nor in a guess that is all of that.
+func (hs *holds) paidByEnded(h *hold, bytes uint64) {
+	wasAll := h.ending != remembered && h.guess >= h.limit
+	h.limit += bytes
+	if wasAll {
+		hs.revise(h, func() { h.guess += bytes })
 	}
 }
 
@@ -295,7 +326,15 @@ func (hs *holds) takeWord(h *hold, spend, open uint64) {
 // revise changes a hold, and the latest session's allowance with it.
 func (hs *holds) revise(h *hold, change func()) {
 	sub, before, wasPending := hs.subscribers.at(h.row), h.kept(), h.isPending()
+	open := h.open()
 	change()
+	if h.first != 0 && h.covered > 0 && h.open() != open {
+		hs.eachCover(sub, func(of *hold, covered uint64) {
+			if of == h {
+				h.covered = covered
+			}
+		})
+	}
 	if h.binds(sub) && (h.kept() != before || h.isPending() != wasPending && hs.AtLevel(level.V5)) {
 		hs.setEarlier(sub, sub.earlier-before+h.kept())
 	}
@@ -304,6 +343,10 @@ func (hs *holds) revise(h *hold, change func()) {
 // cover follows a change of a subscriber's credit. Each hold keeps back only what its bytes would take from the balance, if they
 // were billed now. So credit that expires while it is held leaves the hold too.
 func (hs *holds) cover(sub *subscriber) {
+	hs.eachCover(sub, func(h *hold, covered uint64) { hs.revise(h, func() { h.covered = covered }) })
+}
+
+func (hs *holds) eachCover(sub *subscriber, visit func(h *hold, covered uint64)) {
 	own := hs.of(sub)
 	if len(own) == 0 {
 		return
@@ -311,10 +354,20 @@ func (hs *holds) cover(sub *subscriber) {
 	parts := hs.bundles.partsOf(sub)
 	parts = parts.Clone()
 	for _, h := range own {
-		open, before := h.bytes()-h.billed, parts.Sum()
-		parts.Charge(open, h.ended)
-		hs.revise(h, func() { h.covered = open - uint64(before-parts.Sum()) })
+		visit(h, h.coverOf(&parts))
 	}
+}
+
+// coverOf charges a hold's open bytes to some parts, and returns how many of them cannot lower the balance.
+// Its phone may never have heard of a month or a bundle that began during its session. So such a one covers only what nothing else allowed.
+func (h *hold) coverOf(parts *balance.Parts) uint64 {
+	open := h.open()
+	if h.first == 0 || h.first == h.ended.Version {
+		return open - parts.Take(open, h.ended)
+	}
+	unheard, all := parts.WithoutEndedFrom(h.first), parts.Clone()
+	parts.Charge(open, h.ended)
+	return open - min(unheard.Take(open, h.ended), all.Take(max(open, h.limit-min(h.limit, h.billed)), h.ended))
 }
 
 func (hs *holds) setEarlier(sub *subscriber, bytes uint64) {
@@ -448,5 +501,9 @@ func (h *hold) code(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		wire.List(c, &h.edges, (*unflushed).code)
+	}
+	if c.Since(7) {
+		wire.Int(c, &h.first)
+		wire.Int(c, &h.limit)
 	}
 }

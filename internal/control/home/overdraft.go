@@ -84,7 +84,7 @@ func (al *allowances) openForCredit(sub *subscriber) balance.Parts {
 	sub.version++ // the same log entry may go on to start another credit version
 	trial := parts.Clone()
 	for _, h := range held {
-		trial.Charge(h.bytes()-h.billed, h.ended)
+		trial.Charge(h.open(), h.ended)
 		unpaid := uint64(max(-trial.Lasting, 0))
 		trial.Forgive(unpaid)
 		h.ceiling = h.bytes() - unpaid

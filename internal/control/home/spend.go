@@ -60,10 +60,10 @@ func (bk *books) noteSpend(row Row, id session.ID, spent session.Spend, by billi
 	sub := bk.subscribers.at(row)
 	if sub.prepaid && spent.CreditVersion == sub.creditVersion && (bk.old || sub.isIn(id)) {
 		before := sub.standing()
-		sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
+		sub.reported = max(sub.reported, bk.holds.credible(sub, spent.Bytes))
 		bk.profiles.tellOwner(sub, before, by.Epoch)
 	} else if h := bk.holds.holdFor(row, session.Account{Session: id, Credit: spent.CreditVersion}); h != nil {
-		bk.holds.revise(h, func() { h.spend = max(h.spend, min(spent.Bytes, sub.allowance)) })
+		bk.holds.revise(h, func() { h.spend = max(h.spend, bk.holds.credible(sub, spent.Bytes)) })
 	}
 }
 

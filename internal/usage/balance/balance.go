@@ -17,6 +17,8 @@ const (
 	// KeptMs is the least time for which a Remainder is kept, unless MaxRemainders later ones push it out.
 	KeptMs        = 14 * 24 * 60 * 60_000
 	MaxRemainders = 32
+	// mostEnded is more than a session can carry, and keeps sums from overflowing.
+	mostEnded = 1 << 50
 )
 
 // Moment is a point in the history of a subscriber's credit.
@@ -63,7 +65,12 @@ const (
 	OfMonth
 	// OfTopUp is no credit of its own. It dates a part of the lasting credit, and ends as it begins.
 	OfTopUp
+	// OfLasting is the lasting credit that a new balance has replaced. No earlier bytes take the new one, even once this is empty.
+	// The latest stands for them all.
+	OfLasting
 )
+
+func isLasting(r Remainder) bool { return r.Of == OfLasting }
 
 // Parts is a subscriber's credit. The zero value has none.
 //
@@ -88,6 +95,17 @@ func (p *Parts) Expiring() uint64 {
 	return bytes
 }
 
+// EndedBytes returns all that is kept for late counts, as far as any count could reach.
+func (p *Parts) EndedBytes() uint64 {
+	bytes := min(p.LastMonth.Bytes, mostEnded)
+	for _, r := range p.Ended {
+		if r.Of != OfTopUp {
+			bytes = min(bytes+r.Bytes, mostEnded)
+		}
+	}
+	return bytes
+}
+
 // Sum returns the balance.
 func (p *Parts) Sum() int64 { return p.Lasting + int64(p.Expiring()) }
 
@@ -101,6 +119,26 @@ func (p *Parts) TopUp(bytes uint64, now Moment) {
 
 // SetLasting replaces the credit that does not expire, or the debt.
 func (p *Parts) SetLasting(bytes uint64) { p.Lasting = int64(bytes) }
+
+// ReplaceLasting is SetLasting for parts that will still be charged for the bytes from before.
+func (p *Parts) ReplaceLasting(bytes uint64, now Moment) {
+	replaced := uint64(max(p.Lasting, 0))
+	if i := slices.IndexFunc(p.Ended, isLasting); i >= 0 {
+		replaced += p.Ended[i].Bytes
+		p.Ended = slices.Delete(p.Ended, i, i+1)
+	}
+	p.keep(Remainder{Grant: Grant{Bytes: min(replaced, mostEnded)}, Until: now, Of: OfLasting}, now.UnixMs)
+	p.SetLasting(bytes)
+}
+
+// replacedSince returns the lasting credit that some bytes were carried under, or nil if that is the present one.
+func (p *Parts) replacedSince(carried Moment) *Remainder {
+	i := slices.IndexFunc(p.Ended, isLasting)
+	if i < 0 || carried.follows(p.Ended[i].Until) {
+		return nil
+	}
+	return &p.Ended[i]
+}
 
 // AddBundle adds one that is not empty.
 func (p *Parts) AddBundle(b Bundle) {
@@ -139,9 +177,18 @@ func (p *Parts) BeginMonth(bytes uint64, now Moment) {
 }
 
 func (p *Parts) keep(r Remainder, nowUnixMs int64) {
-	kept := slices.DeleteFunc(append(p.Ended, r), func(r Remainder) bool { return r.Bytes == 0 || nowUnixMs-r.Until.UnixMs > KeptMs })
-	if len(kept) > MaxRemainders {
-		least := max(slices.IndexFunc(kept, func(r Remainder) bool { return r.Of == OfTopUp }), 0)
+	kept := slices.DeleteFunc(append(p.Ended, r), func(r Remainder) bool {
+		return r.Bytes == 0 && r.Of != OfLasting || nowUnixMs-r.Until.UnixMs > KeptMs
+	})
+	most := MaxRemainders
+	if slices.ContainsFunc(kept, isLasting) {
+		most++
+	}
+	if len(kept) > most {
+		least := slices.IndexFunc(kept, func(r Remainder) bool { return r.Of == OfTopUp })
+		if least < 0 {
+			least = slices.IndexFunc(kept, func(r Remainder) bool { return r.Of != OfLasting })
+		}
 		kept = slices.Delete(kept, least, least+1)
 	}
 	p.Ended = kept
@@ -164,9 +211,45 @@ func (p *Parts) EndedBetween(afterUnixMs, byUnixMs int64) (ended []Remainder) {
 // Charge is Draw for a prepaid subscriber, whose lasting credit pays the rest.
 func (p *Parts) Charge(bytes uint64, carried Moment) {
 	for _, rest := range p.draw([]usage{{bytes, carried}}) {
-		p.chargeLasting(int64(rest.bytes), rest.carried)
+		if replaced := p.replacedSince(rest.carried); replaced != nil {
+			replaced.pay(&rest.bytes)
+		} else {
+			p.chargeLasting(int64(rest.bytes), rest.carried)
+		}
 	}
 	p.PayDebt()
+}
+
+// Take is Charge, and returns by how much that has lowered the balance.
+func (p *Parts) Take(bytes uint64, carried Moment) uint64 {
+	before := p.Sum()
+	p.Charge(bytes, carried)
+	return uint64(before - p.Sum())
+}
+
+// ChargeBeside is Charge, and returns how many of the bytes were paid for by credit that had ended, and that a version no longer had.
+func (p *Parts) ChargeBeside(bytes uint64, carried Moment, version session.Version) uint64 {
+	ended, had := p.EndedBytes(), int64(p.LeftFor(version))+p.Lasting
+	p.Charge(bytes, carried)
+	paid := uint64(had - int64(p.LeftFor(version)) - p.Lasting)
+	return min(bytes-min(bytes, paid), ended-p.EndedBytes())
+}
+
+// WithoutEndedFrom returns a copy in which the months and bundles that began after a version, and have ended, have nothing left.
+func (p *Parts) WithoutEndedFrom(version session.Version) Parts {
+	without := p.Clone()
+	empty := func(g *Grant) {
+		if g.From.Version > version {
+			g.Bytes = 0
+		}
+	}
+	empty(&without.LastMonth)
+	for i := range without.Ended {
+		if r := &without.Ended[i]; r.Of != OfTopUp {
+			empty(&r.Grant)
+		}
+	}
+	return without
 }
 
 func (p *Parts) chargeLasting(bytes int64, carried Moment) {
@@ -220,6 +303,9 @@ func (p *Parts) ForgiveByGrace(bytes uint64) {
 func (p *Parts) Covered(bytes uint64, carried Moment) uint64 {
 	trial := p.Clone()
 	rest := trial.Draw(bytes, carried)
+	if p.replacedSince(carried) != nil {
+		return bytes
+	}
 	return bytes - rest + min(rest, uint64(p.lastingAt(carried)))
 }
 

@@ -120,7 +120,19 @@ func (p *Parts) eachInForce(carried Moment, visit func(Payer, *Grant)) {
 	}
 }
 
+// LeftFor returns how many more bytes of a version its months and bundles would pay for.
+func (p *Parts) LeftFor(version session.Version) (bytes uint64) {
+	p.eachInForce(Moment{Version: version}, func(_ Payer, g *Grant) { bytes += g.Bytes })
+	for _, m := range p.Paid {
+		if m.displacedBy(Moment{Version: version}) {
+			bytes += m.Bytes
+		}
+	}
+	return bytes
+}
+
 // EndedFor says how further bytes of a version would be paid for. After the first so many at most, the months and bundles that have ended pay for the next.
+// If there are none of those, any lasting credit that has been replaced does.
 func (p *Parts) EndedFor(version session.Version) (after, bytes uint64) {
 	var last Payer // of those
 	p.eachInForce(Moment{Version: version}, func(payer Payer, g *Grant) {
@@ -135,6 +147,9 @@ func (p *Parts) EndedFor(version session.Version) (after, bytes uint64) {
 		if m.displacedBy(Moment{Version: version}) && m.By.compare(last) <= 0 {
 			after += m.Bytes
 		}
+	}
+	if replaced := p.replacedSince(Moment{Version: version}); replaced != nil && bytes == 0 {
+		return p.LeftFor(version), replaced.Bytes
 	}
 	return after, bytes
 }

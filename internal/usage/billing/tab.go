@@ -181,6 +181,18 @@ func (t *Tab) Billed(credit session.Version) (bytes uint64) {
 	return bytes
 }
 
+// FirstRating returns the earliest version under which a balance's counts are still taken, or zero. A nil Tab has none.
+func (t *Tab) FirstRating(credit session.Version) session.Version {
+	if t == nil {
+		return 0
+	}
+	i, _ := slices.BinarySearchFunc(t.accounts, credit, func(a account, v session.Version) int { return cmp.Compare(a.credit, v) })
+	if i == len(t.accounts) {
+		return 0
+	}
+	return t.accounts[i].credit
+}
+
 // LastRating returns the rating version before the latest, and its bill. It is zero unless both are rated and of one balance. A nil Tab has none.
 func (t *Tab) LastRating() (version session.Version, billed uint64) {
 	if t == nil || len(t.accounts) < 2 {
