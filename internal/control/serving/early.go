@@ -3,6 +3,7 @@ package serving
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -21,9 +22,30 @@ import (
 // feedOverdue is longer than an election, and leaves most of the five seconds that a bar may take.
 const feedOverdue = time.Second
 
+// earlyUpdate is the newest that any home has given of a session. The log may not know yet that its subscriber has changed homes.
+type earlyUpdate struct {
+	peer.Update
+	from *lease
+}
+
+func (l *lease) isOverdue(now mono.Time) bool {
+	return len(l.pending) > 0 && now.Sub(l.pending[0].at) >= feedOverdue
+}
+
+// Offered follows a batch of a home's feed. While the log stands still, only that shows that a home has taken over sessions which are here.
+func (ls *Leases) Offered(now mono.Time, home session.ShardID) {
+	if ls.byHome[home] != nil {
+		return
+	}
+	standsBy := ls.standByAt != 0 && len(ls.list) > 0
+	if standsBy || slices.ContainsFunc(ls.list, func(l *lease) bool { return l.isOverdue(now) }) {
+		ls.Want(home)
+	}
+}
+
 // askProfiles asks for the profiles in the part of a feed that is overdue, unless it has them.
 func (ls *Leases) askProfiles(now mono.Time, l *lease) {
-	if len(l.pending) == 0 || now.Sub(l.pending[0].at) < feedOverdue {
+	if !l.isOverdue(now) {
 		return
 	}
 	if from := ls.unread(l); from < l.pending[len(l.pending)-1].FeedEnd {
@@ -53,14 +75,14 @@ func (ls *Leases) TakeProfiles(home session.ShardID, p *peer.Profiles, s *State)
 	if l == nil || p.From > ls.unread(l) || p.End <= ls.unread(l) {
 		return
 	}
-	if l.readTo = p.End; l.early == nil {
-		l.early = map[session.ID]peer.Update{}
+	if l.readTo = p.End; ls.early == nil {
+		ls.early = map[session.ID]earlyUpdate{}
 	}
 	for _, u := range p.Updates {
-		if u.Profile.Version <= l.early[u.ID].Profile.Version {
+		if u.Profile.Version <= ls.early[u.ID].Profile.Version {
 			continue
 		}
-		l.early[u.ID] = u
+		ls.early[u.ID] = earlyUpdate{u, l}
 		if e := s.sessions.Get(u.ID); e != nil && e.takesUpdates() {
 			s.edge.Hold(e.Held)
 		}
@@ -75,11 +97,10 @@ func (ls *Leases) TakeProfiles(home session.ShardID, p *peer.Profiles, s *State)
 
 // Amend returns a session as the packet path is to hold it: with the profile that came early, if that is newer.
 func (ls *Leases) Amend(h *Held) *Held {
-	l := ls.byHome[h.Lessor()]
-	if l == nil || len(l.early) == 0 {
+	if len(ls.early) == 0 {
 		return h
 	}
-	u := l.early[h.ID]
+	u := ls.early[h.ID].Update
 	if !lacks(h, &u) {
 		return h
 	}
@@ -92,14 +113,15 @@ func (ls *Leases) Amend(h *Held) *Held {
 
 // ForgetProfiles drops the early profiles that the log has overtaken. A session that was released first never gets its own, and keeps it until it is dropped.
 func (ls *Leases) ForgetProfiles(s *State) {
-	for _, l := range ls.list {
-		if len(l.early) == 0 || ls.fed(l.home) < l.readTo {
-			continue
+	maps.DeleteFunc(ls.early, func(id session.ID, u earlyUpdate) bool {
+		if ls.fed(u.from.home) < u.from.readTo && ls.byHome[u.from.home] != nil {
+			return false
 		}
-		maps.DeleteFunc(l.early, func(id session.ID, u peer.Update) bool {
-			e := s.sessions.Get(id)
-			return e == nil || !lacks(e.Held, &u)
-		})
+		e := s.sessions.Get(id)
+		return e == nil || !lacks(e.Held, &u.Update)
+	})
+	if len(ls.early) == 0 {
+		ls.early = nil
 	}
 }
 

@@ -37,7 +37,8 @@ type Leases struct {
 	askAt  mono.Time
 	relied bool // on the leader, when it last was time to ask
 
-	standByAt mono.Time // when StandBy is next to ask, or zero after a Tick
+	standByAt mono.Time                  // when StandBy is next to ask, or zero after a Tick
+	early     map[session.ID]earlyUpdate // see early.go
 }
 
 type lease struct {
@@ -52,8 +53,7 @@ type lease struct {
 	eager     bool      // has asked ahead of the timer since it last ran
 	pending   []renewal
 	clock     HomeClock
-	early     map[session.ID]peer.Update // see early.go
-	readTo    stream.Position            // early has had the feed's profiles before this
+	readTo    stream.Position // Leases.early has had the feed's profiles before this
 }
 
 // renewal waits for its feed, since it arrived at that time.

@@ -150,7 +150,7 @@ func (l *lead) feedsForBulk() (feeds home.Chore) {
 	return feeds
 }
 
-// fed notes how much of its feed a core has logged.
+// fed notes how much of its feed a core has logged, or has read early.
 func (b *bulk) fed(now mono.Time, core session.ShardID, next stream.Position) {
 	if f := b.feeds[core]; f != nil && next > f.acked {
 		f.acked, f.movedAt = next, now

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
 )
 
@@ -91,5 +92,28 @@ func TestBulkWorkWaitsForAFeedOnlyWhileThatMoves(t *testing.T) {
 	w.run(10 * step)
 	if answers != 2 {
 		t.Fatal("a batch waits for a feed that has caught up")
+	}
+}
+
+// Bug 4009.
+func TestWhatACoreHasReadEarlyMakesRoomForBulkWork(t *testing.T) {
+	w := newWorld(t, 1, oneOnGround, oneInOrbit)
+	home, plane := w.nodes[0], w.nodes[1].id
+	w.lost = func(from, _ session.NodeID) bool { return from == plane }
+	feed := home.machine.streams.To(stream.Key{Peer: plane.Shard(), Lane: stream.Feed})
+	applied := home.lead.watchFeeds()
+	for range 2 * feedWindow {
+		feed.Append(peer.FeedEntries.Append(nil, &peer.Update{}), stream.Options{})
+	}
+	applied()
+	for range 20 {
+		home.take(plane, &peer.AskProfiles{}, false)
+	}
+	if len(home.lead.feedsForBulk().Full) == 0 {
+		t.Fatal("answers that were lost have made room")
+	}
+	home.take(plane, &peer.AskProfiles{From: feedWindow}, false)
+	if full := home.lead.feedsForBulk().Full; len(full) > 0 {
+		t.Fatal("a feed is full of what its core has read")
 	}
 }

@@ -131,6 +131,9 @@ func (s *Shard) take(from session.NodeID, message wire.Coder, mayPassOn bool) {
 		s.malformed++
 		return
 	}
+	if b, isBatch := message.(*stream.Batch); isBatch && b.Lane == stream.Feed && s.machine.serving.HasRehomed() {
+		s.leases.Offered(s.now, from.Shard())
+	}
 	switch message.(type) {
 	case *stream.Batch, *stream.Ack, *peer.LeaseAnswer, *peer.ReadyRequest, *peer.Ready, *reply:
 		s.post.leaders[from.Shard()] = from.Replica()
@@ -156,7 +159,11 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		}
 	case *peer.AskProfiles:
 		if feed := s.machine.streams.Find(stream.Key{Peer: from.Shard(), Lane: stream.Feed}); feed != nil {
-			s.post.ToNode(from, m.Answer(feed))
+			answer := m.Answer(feed)
+			s.post.ToNode(from, answer)
+			if s.lead != nil { // it is in force there, though the core's log stands still
+				s.lead.bulk.fed(s.now, from.Shard(), answer.End)
+			}
 		}
 	case *peer.Profiles:
 		if s.machine.inStep(from.Shard()) {

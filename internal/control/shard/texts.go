@@ -16,7 +16,8 @@ import (
 )
 
 // This file is a serving core's part in texts, and joins a home's smsc to the log and the network.
-// A core passes a phone's part to the home from memory. It logs a phone's acknowledgement, which then rides the counts stream.
+// A core passes a phone's part to the home from memory. It logs a phone's acknowledgement, which then rides the counts stream
+// and so outlasts a cut. That goes from memory too, since a text must not expire while the log stands still.
 
 const (
 	// textsEvery is how long a command about texts waits for company.
@@ -54,9 +55,10 @@ func (s *Shard) submit(m *text.Handed) {
 }
 
 func (s *Shard) acknowledge(m *text.Acknowledgement) {
-	switch home := m.Partial.Home; {
-	case s.level() >= level.V6 && m.Partial.Number != 0:
+	if s.level() >= level.V6 && m.Partial.Number != 0 {
 		s.Signal(&text.Envelope{Body: m})
+	}
+	switch home := m.Partial.Home; {
 	case !s.cfg.Topology.IsHome(home):
 	case m.Whole:
 		textPost{s}.ToHome(home, &text.Confirm{Took: text.Took{Home: home, Number: m.Partial.Number}, Proof: m.Proof})

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
 )
 
 // The chaos has a lease of 5 s, so a core that hears nothing stops in time by itself.
@@ -89,6 +92,44 @@ func TestABarDoesNotWaitForALogThatStandsStill(t *testing.T) {
 		s.within(20*second, "the log", func() bool { return survivor.status().Applied > applied })
 		s.run(2 * second) // the feed now brings both changes, and the checker demands that no version goes back
 		s.require(!a.handset.barred, "the feed has brought the bar back")
+	})
+}
+
+// Bug 4010. The plane has never dealt with the new home.
+func TestABarReachesASubscriberThatChangesHomesWhileALogStandsStill(t *testing.T) {
+	stage(t, "", 3, longLease(), func(s scene) {
+		a := s.onBoardCaller()
+		s.reshape(func(f *federation.File) { federationtest.AddShard(f, ground, 3) })
+		wish := s.topology.Clone()
+		homeAt(1, 3)(&wish)
+		s.publish(wish)
+		step := func() {
+			next, _ := s.topology.NextMoveStep()
+			s.publish(next)
+		}
+		step()
+		s.run(5 * second)
+		survivor := s.returnsAsAnotherDies(planeA)
+		applied := survivor.status().Applied
+		step()
+		s.within(10*second, "the move", func() bool { return s.leaderOf(ground.Shard(1)).status().Sessions == 2 })
+		s.barInTime(a)
+		s.require(survivor.status().Forwarding && survivor.status().Applied <= applied+1, "the log has not stood still")
+	})
+}
+
+// Bug 4014.
+func TestATextIsReportedAsDeliveredWhileALogStandsStill(t *testing.T) {
+	stage(t, "", 3, longLease(), func(s scene) {
+		a, _ := s.correspondents()
+		s.openApplication()
+		survivor := s.returnsAsAnotherDies(planeA)
+		s.run(second)
+		applied := survivor.status().Applied
+		code := s.sendText(conversation{nil, a, s.numberOf(a)}, "1234", text.Terms{Validity: 3 * second, WantsReport: true})
+		s.within(18*second, "a report", func() bool { return code.outcome != 0 })
+		s.require(code.outcome == text.Delivered, "it is reported as %v", code.outcome)
+		s.require(survivor.status().Applied == applied, "the log has not stood still")
 	})
 }
 
