@@ -4,7 +4,7 @@
  * The logged time then never stands for long, so its giving way after an hour is left out. */
 #include "check.h"
 
-bit never_ahead, never_falls, catches_up, bar_stands, made_once;
+bit never_ahead, never_falls, catches_up, outvoted, goes_on, bar_stands, made_once;
 
 #define R_MAJORITY    1 /* breaks never_ahead: an entry bears a time that a majority's clocks have reached */
 #define R_WAIT        2 /* breaks never_ahead: a leader writes none until it has a majority's readings */
@@ -14,8 +14,11 @@ bit never_ahead, never_falls, catches_up, bar_stands, made_once;
 #define R_MONOTONIC   6 /* breaks bar_stands: a deadline is by the leader's monotonic clock */
 #define R_TERM        7 /* breaks bar_stands: and no other leader begins the change */
 #define R_MADE_FIRST  8 /* breaks made_once: a new leader looks for the change in the log, before it has it sent again */
+#define R_HEARSAY     9 /* breaks outvoted: a replica passes on the third's last reading */
+#define R_BEHIND_LOG 10 /* breaks goes_on: of two readings, one that is well behind the log does not count */
 
 #define N 3
+#define TOLERANCE 1
 #define END 2      /* ticks */
 #define ZERO 2     /* what a true clock reads at first, so that none reads below zero */
 #define PATIENCE 1 /* the ticks for which the operator waits */
@@ -26,6 +29,7 @@ bit never_ahead, never_falls, catches_up, bar_stands, made_once;
 /* Each error is from the truth, plus ZERO. */
 byte error[N] = ZERO, believed[N] = ZERO;
 byte heard[N * N]; /* by hearer and teller: one more than the error that was told, or zero */
+bit couldKnow[N];  /* since its start it has heard from a replica that had the third's reading */
 byte now, faulty, leader, term = 1, logged, events, r, e, agreed, known, reached;
 
 /* The operator's unbar, and the bar that follows once it has been given up. */
@@ -48,13 +52,19 @@ inline write() {
 		for (r : 0 .. N - 1) { when(VIEW(r) > e, reached++) };
 		when(known >= 2 && reached >= NEEDED, agreed = e)
 	};
+	for (r : 0 .. N - 1) {
+		when(KEPT(R_BEHIND_LOG) && known == 2 && now + agreed + TOLERANCE < logged && VIEW(r) && now + VIEW(r) - 1 + TOLERANCE >= logged, agreed = VIEW(r) - 1)
+	};
 	if
 	:: known >= 2 || !KEPT(R_WAIT) ->
 		printf("replica %d logs %d at %d\n", leader, now + agreed, now + ZERO);
 		promise(never_falls, KEPT(R_HIGHEST) || now + agreed >= logged);
+		e = logged;
 		logged = max(logged, now + agreed);
 		promise(never_ahead, logged <= now + ZERO);
-		promise(catches_up, known < N || logged == now + ZERO)
+		promise(catches_up, known < N || logged == now + ZERO);
+		promise(outvoted, !couldKnow[leader] || logged == now + ZERO);
+		promise(goes_on, now + agreed + TOLERANCE >= e)
 	:: else
 	fi
 }
@@ -74,11 +84,15 @@ init {
 				when(!KEPT(R_STEADY), believed[r] = e)
 			:: printf("replica %d restarts\n", r);
 				error[r] = (r == faulty -> e : ZERO); believed[r] = error[r];
-				heard[r * N] = 0; heard[r * N + 1] = 0; heard[r * N + 2] = 0;
+				heard[r * N] = 0; heard[r * N + 1] = 0; heard[r * N + 2] = 0; couldKnow[r] = 0;
 				when(r == leader, term++)
 			:: printf("replica %d is elected\n", r); leader = r; term++
 			fi
-		:: d_step { r != leader -> heard[leader * N + r] = believed[r] + 1 }
+		:: d_step { r != leader -> heard[leader * N + r] = believed[r] + 1;
+			e = N - leader - r; /* the third */
+			when(heard[r * N + e], couldKnow[leader] = 1);
+			when(KEPT(R_HEARSAY) && !heard[leader * N + e], heard[leader * N + e] = heard[r * N + e])
+		}
 		:: d_step { write() }
 		:: d_step { !sent -> printf("an unbar is sent\n"); sent = 1; sentAt = now; count() }
 		:: d_step { sent && now > sentAt + PATIENCE -> printf("a bar is confirmed\n"); barred = 1 }

@@ -62,6 +62,8 @@ var messages = wire.NewUnion(
 	&peer.Flushed{},
 	&peer.AskProfiles{},
 	&peer.Profiles{},
+).Since(7,
+	&clockHearsay{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

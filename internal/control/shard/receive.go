@@ -105,7 +105,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || fromOwn
 	case *text.Envelope:
 		return s.maySayOfTexts(from, m.Body)
-	case *clockReading:
+	case *clockReading, *clockHearsay:
 		return fromOwn && from != s.cfg.Self
 	case *serving.Witness, *peer.EdgeSilent:
 		return fromOwn
@@ -204,6 +204,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.cfg.Edge.Answer(m.Radio, m.Message)
 	case *clockReading:
 		s.hearTime(from.Replica(), m)
+	case *clockHearsay:
+		s.hearOfTime(m)
 	case *askWarnings:
 		s.tellWarnings(from)
 	case *peer.EdgeSilent:

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/control/calendar"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -21,9 +23,7 @@ import (
 
 const (
 	tellTimeEvery = time.Second
-	// clockTolerance is how far a clock may be from the agreed time before the operator is told.
-	clockTolerance = 10 * time.Second
-	longestStand   = time.Hour
+	longestStand  = time.Hour
 )
 
 // clockReading tells a sibling a replica's own time.
@@ -37,6 +37,17 @@ func (m *clockReading) Code(c *wire.Codec) {
 	c.Bool(&m.asks)
 }
 
+// clockHearsay precedes a clockReading. It is the last reading of a third replica, which may be dead.
+type clockHearsay struct {
+	replica int
+	unixMs  int64
+}
+
+func (m *clockHearsay) Code(c *wire.Codec) {
+	wire.Int(c, &m.replica)
+	wire.Int(c, &m.unixMs)
+}
+
 // keepTime reads the wall clock, which nothing else in a shard does after New, and tells the siblings.
 func (s *Shard) keepTime() {
 	s.calendar.Observe(s.now, s.cfg.UnixMs())
@@ -47,13 +58,29 @@ func (s *Shard) keepTime() {
 	}
 	s.tellTimeAt = s.now.Add(tellTimeEvery)
 	for _, sibling := range s.cfg.Topology.Siblings(s.cfg.Self) {
+		s.tellOfOtherClocks(sibling)
 		s.post.ToNode(sibling, &clockReading{s.calendar.Own(s.now), lacking})
+	}
+}
+
+func (s *Shard) tellOfOtherClocks(to session.NodeID) {
+	for _, other := range s.cfg.Topology.Siblings(s.cfg.Self) {
+		if unixMs, known := s.calendar.Sibling(s.now, other.Replica()); known && other != to {
+			s.post.ToNode(to, &clockHearsay{other.Replica(), unixMs})
+		}
+	}
+}
+
+func (s *Shard) hearOfTime(m *clockHearsay) {
+	if m.replica != s.cfg.Self.Replica() && 0 <= m.replica && m.replica < s.cfg.Topology.Replicas(s.cfg.Self.Shard()) {
+		s.calendar.HearOf(s.now, m.replica, m.unixMs)
 	}
 }
 
 func (s *Shard) hearTime(replica int, m *clockReading) {
 	s.calendar.Hear(s.now, replica, m.unixMs)
 	if m.asks {
+		s.tellOfOtherClocks(s.cfg.Self.Shard().Node(replica))
 		s.post.enclose(destination{node: s.cfg.Self.Shard().Node(replica)}, &clockReading{unixMs: s.calendar.Own(s.now)})
 	}
 }
@@ -62,7 +89,10 @@ func (s *Shard) hearTime(replica int, m *clockReading) {
 func (s *Shard) mayLogAt(l level.Level) bool { return l < level.V4 || s.calendar.HasMajority() }
 
 // agreedUnixMs returns the agreed time.
-func (s *Shard) agreedUnixMs() int64 { return s.calendar.Agreed(s.now) }
+func (s *Shard) agreedUnixMs() int64 {
+	s.calendar.SetLogged(s.machine.logged.unixMs)
+	return s.calendar.Agreed(s.now)
+}
 
 // readTime reads the time at the head of a log entry, and returns the date of its commands.
 func (m *machine) readTime(c *wire.Codec) (unixMs int64) {
@@ -95,11 +125,11 @@ func (t *loggedTime) code(c *wire.Codec) {
 }
 
 func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
-	if off := s.calendar.Error(s.now); off.Abs() > clockTolerance {
+	if off := s.calendar.Error(s.now); off.Abs() > calendar.Tolerance {
 		text := fmt.Sprintf("its wall clock is %v from the time that its shard goes by: check this machine's time service", off.Round(time.Second))
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.ClockOff, Text: text})
 	}
-	if logged := s.machine.logged.unixMs; s.lead != nil && logged > s.agreedUnixMs()+clockTolerance.Milliseconds() {
+	if logged := s.machine.logged.unixMs; s.lead != nil && logged > s.agreedUnixMs()+calendar.Tolerance.Milliseconds() {
 		text := fmt.Sprintf("most of its clocks have been set back, so it dates usage %s for up to an hour", time.UnixMilli(logged).UTC().Format(time.RFC3339))
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.TimeStands, Text: text})
 	}

@@ -171,3 +171,25 @@ func TestOneStartWithEveryClockFarAheadSpoilsOnlyAnHoursDates(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4011.
+func TestOneWrongClockBesideADeadNodeDoesNotSetTheTime(t *testing.T) {
+	for _, c := range []struct {
+		ahead       time.Duration
+		bothRestart bool
+	}{{-24 * time.Hour, false}, {-5 * time.Second, false}, {24 * time.Hour, false}, {-24 * time.Hour, true}, {24 * time.Hour, true}} {
+		w := newDatedWorld(t)
+		leader := w.leader(firstHome)
+		others := slices.DeleteFunc(slices.Clone(w.nodes), func(m *member) bool { return m == leader })
+		w.ask(leader, firstHome, provision)
+		w.lost = func(from, to session.NodeID) bool { return from == others[0].id || to == others[0].id }
+		w.run(10 * time.Second)
+		if leader.startClock(c.ahead); c.bothRestart {
+			others[1].startClock(0)
+		}
+		w.run(2 * tellTimeEvery)
+		if off := time.Duration(leader.agreedUnixMs()-w.trueUnixMs()) * time.Millisecond; off.Abs() > time.Second {
+			t.Errorf("%+v: the agreed time is %v out", c, off)
+		}
+	}
+}
