@@ -307,14 +307,25 @@ func TestACallOutlivesATargetCoreThatDiesAfterTheCommand(t *testing.T) {
 func TestARequestThatCrossesAnEarlyCommandOutlivesItsTargetsTakeover(t *testing.T) {
 	r := newIMSRig(t)
 	p := r.served(r.a1)
-	r.commandEarly(p, r.b1, 2*second)
+	r.commandEarly(p, r.b1, 450*ms)
 	p.DialEmergency(r.a1.GNB)
+	for range 2 {
+		r.wait(100 * ms)
+		r.b.takeOver(60 * ms)
+	}
+	r.awaitArrival(p, r.b1)
+	r.require(p.Serving() && p.Priority == 1, "the UE has no emergency session: %v, of priority %d", p, p.Priority)
+
+	p = r.served(r.a1) // any other request waits for as long as the UE stays
+	r.commandEarly(p, r.b1, 2*second)
+	p.WantsIMS = true
+	p.AskForSessionAgain()
 	for range 2 {
 		r.wait(500 * ms)
 		r.b.takeOver(60 * ms)
 	}
 	r.awaitArrival(p, r.b1)
-	r.require(p.Serving() && p.Priority == 1, "the UE has no emergency session: %v, of priority %d", p, p.Priority)
+	r.require(p.ServingOn(&p.IMS), "the UE has no IMS session: %v", p)
 }
 
 // lingering has UEs leave up to 150 ms after their commands, from gNBs of which one says nothing of that.
