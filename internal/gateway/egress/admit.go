@@ -102,7 +102,7 @@ func (e *Egress) judge(now mono.Time, f flowKey, ip []byte, was Verdict) Verdict
 	}
 	route := e.kernel.route(f, e.kernel.own)
 	routed := verdictOn(route)
-	if !e.allows(f.to, route) {
+	if !e.allows(e.policy.Load().isOfIMS(f.from), f.to, route) {
 		routed = Denied
 	}
 	passing := (was == Forward || was == Deliver) && e.judgedBy.Cause == nil
@@ -138,7 +138,7 @@ func (e *Egress) judgeByProbe(f flowKey, ip []byte, routed Verdict) Verdict {
 		return probed
 	}
 	// A transparent proxy takes packets for addresses that are not the machine's, so the kernel is asked whose this one is.
-	if !e.allows(as.to, e.kernel.route(flowKey{to: as.to}, 0)) {
+	if !e.allows(e.policy.Load().isOfIMS(f.from), as.to, e.kernel.route(flowKey{to: as.to}, 0)) {
 		return Denied
 	}
 	return probed

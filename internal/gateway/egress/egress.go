@@ -58,7 +58,7 @@ func (e *Egress) Close() error { return e.kernel.close() }
 // SetPolicy is for the packet loop.
 func (e *Egress) SetPolicy(p *Policy) {
 	was := e.policy.Swap(p)
-	if !slices.Equal(was.Routes, p.Routes) || !slices.Equal(was.Reach, p.Reach) {
+	if !slices.Equal(was.Routes, p.Routes) || !slices.Equal(was.opened(true, netip.Addr{}), p.opened(true, netip.Addr{})) {
 		e.young, e.old = map[flowKey]ruling{}, nil
 	}
 }
@@ -66,11 +66,11 @@ func (e *Egress) SetPolicy(p *Policy) {
 // Status returns what the last Look found. It is the same pointer until that changes. Any goroutine may ask.
 func (e *Egress) Status() *Status { return e.status.Load() }
 
-// allows reports whether the policy lets phones send to an address, given the kernel's route for it.
-func (e *Egress) allows(to session.Address, route fate) bool {
+// allows reports whether the policy lets sessions of the IMS, or others, send to an address, given the kernel's route for it.
+func (e *Egress) allows(ofIMS bool, to session.Address, route fate) bool {
 	p := e.policy.Load()
 	if route.outcome == toMachine {
-		return p.allowsOwn(to.Addr(), e.kernel.serves(route))
+		return p.allowsOwn(ofIMS, to.Addr(), e.kernel.serves(route))
 	}
-	return route.outcome != broadcast && p.allowsBeyond(to.Addr())
+	return route.outcome != broadcast && p.allowsBeyond(ofIMS, to.Addr())
 }

@@ -2,7 +2,9 @@ package egress_test
 
 import (
 	"fmt"
+	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton/internal/gateway/egress"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 )
 
@@ -216,5 +220,29 @@ func BenchmarkAdmit(b *testing.B) {
 				m.Admit(m.now, ip)
 			}
 		})
+	}
+}
+
+// Bug 4012.
+func TestTheIMSsHostsAreOpenOnlyToItsSessions(t *testing.T) {
+	const pcscf, centre, relay, other = "192.168.0.5", "192.168.0.112", "192.168.20.9", "192.168.21.9"
+	file := federationtest.Small().File
+	file.Destinations.Emergency = parse(centre + "/32")
+	file.Access.IMS = federation.IMS{
+		PCSCF: []netip.Addr{netip.MustParseAddr(pcscf), netip.MustParseAddr(centre)}, Hosts: parse("192.168.20.0/24"),
+		Addresses: new(netip.MustParsePrefix("172.16.0.0/14")), EmergencyAddresses: new(netip.MustParsePrefix("172.20.0.0/14")),
+	}
+	topology, err := federation.New(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := newMachineIn(t, topology, "", anywhere, "")
+	for network, open := range map[session.Network][]string{session.Internet: {centre}, session.IMS: {pcscf, centre, relay}} {
+		from := topology.AddressIn(network, session.AddressOf(m.phone)).Addr()
+		for _, to := range []string{pcscf, centre, relay, other} {
+			if got := m.send(datagram(from, to, 9)); (got == egress.Forward) != slices.Contains(open, to) {
+				t.Errorf("a packet from %v to %s has the verdict %d", from, to, got)
+			}
+		}
 	}
 }

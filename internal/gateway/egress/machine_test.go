@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/gateway/egress"
+	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/tun"
@@ -54,10 +55,13 @@ func parse(prefixes string) (list []netip.Prefix) {
 
 // newMachine runs a script once the interface is there, and then opens the way out.
 func newMachine(t testing.TB, script, routes, reach string) *machine {
+	return newMachineIn(t, federationtest.Small(), script, routes, reach)
+}
+
+func newMachineIn(t testing.TB, topology *federation.Topology, script, routes, reach string) *machine {
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip("nft is not installed; Debian's package is nftables")
 	}
-	topology := federationtest.Small()
 	name := fmt.Sprintf("baton-egress-%d-%d", os.Getpid(), machines.Add(1))
 	m := &machine{t: t, name: name, far: name + "-far", phone: topology.Core(topology.Grounds[0]).Pool.First, now: mono.Now()}
 	for _, namespace := range []string{m.name, m.far} {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 )
 
 // Policy says where phones may send. They may reach any public address beyond the machine, and nothing else unless it is named.
@@ -43,14 +44,28 @@ func holding(list []netip.Prefix, a netip.Addr) int {
 	return bits
 }
 
+// opened returns what has been opened for a packet. The IMS's hosts are only for IMS and emergency sessions, unless they are emergency destinations.
+func (p *Policy) opened(ofIMS bool, to netip.Addr) []netip.Prefix {
+	if !ofIMS && p.Topology.ExemptionOf(session.AddressOf(to)) != session.Emergency {
+		return p.Reach
+	}
+	return slices.Concat(p.Reach, p.Topology.Access.IMS.AllHosts())
+}
+
+// isOfIMS reports whether a phone's address is that of an IMS or an emergency session.
+func (p *Policy) isOfIMS(from session.Address) bool {
+	_, n := p.Topology.Allocated(from)
+	return n != session.Internet
+}
+
 // allowsBeyond reports whether phones may send to an address that is not the machine's. A route names a private one only if it lies within that private network.
-func (p *Policy) allowsBeyond(a netip.Addr) bool {
-	return holding(martian, a) < 0 && (holding(p.Routes, a) >= holding(private, a) || holding(p.Reach, a) >= 0)
+func (p *Policy) allowsBeyond(ofIMS bool, a netip.Addr) bool {
+	return holding(martian, a) < 0 && (holding(p.Routes, a) >= holding(private, a) || holding(p.opened(ofIMS, a), a) >= 0)
 }
 
 // allowsOwn reports whether phones may send to an address of the machine. One that is on a link is the machine's place in that
 // network, so it must be named alone. One that is on loopback, or on the gateway's interface, is a service, and may be named with its network.
-func (p *Policy) allowsOwn(a netip.Addr, service bool) bool {
-	named := holding(slices.Concat(p.Routes, p.Reach), a)
+func (p *Policy) allowsOwn(ofIMS bool, a netip.Addr, service bool) bool {
+	named := holding(slices.Concat(p.Routes, p.opened(ofIMS, a)), a)
 	return holding(martian, a) < 0 && (named == a.BitLen() || service && named >= narrowEnough)
 }

@@ -77,9 +77,9 @@ func (s *survey) find(a area) finding {
 			continue
 		}
 		switch f := s.try(to, a.promising); {
-		case f.outcome == out, f.outcome == toMachine && (s.kernel.serves(f) || s.allows(to, f)):
+		case f.outcome == out, f.outcome == toMachine && (s.kernel.serves(f) || s.allows(true, to, f)):
 			open++
-			found.allowed = found.allowed || s.allows(to, f)
+			found.allowed = found.allowed || s.allows(true, to, f)
 		case f.outcome < broadcast:
 			closed++
 			found.failure = better(found.failure, f)

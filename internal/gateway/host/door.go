@@ -122,7 +122,7 @@ func (d *door) SendPacket(now mono.Time, ip []byte) {
 
 // policy returns where phones may send under a federation file.
 func (g Gateway) policy(t *federation.Topology) *egress.Policy {
-	p := &egress.Policy{Topology: t, Routes: t.Core(g.Credentials.Node.Core()).Routes, Reach: slices.Concat(g.Reach, t.Access.IMS.AllHosts())}
+	p := &egress.Policy{Topology: t, Routes: t.Core(g.Credentials.Node.Core()).Routes, Reach: slices.Clone(g.Reach)}
 	name := func(a netip.Addr) { p.Reach = append(p.Reach, netip.PrefixFrom(a, a.BitLen())) }
 	if g.Address.IsValid() {
 		name(g.Address)
