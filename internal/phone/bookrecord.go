@@ -20,6 +20,7 @@ import (
 //	borrowed rise a count that names it, and has its unproven bytes; its place in the source's verdict
 //	lent rise     a count that names it, and has its bytes; those that are lost, gNB, round. Its kind says if it was borrowed.
 //	interval      a count that names its flow account, and has its first round; gNB. Its source follows, and the counts that its steps raise.
+//	new flow      kind | the sender's address. Its source follows, which the checkpoint may lack. From level 7.
 //	stay          kind | the epoch, if a core has served it and may not have logged that
 const (
 	countEntry = iota + 1
@@ -35,6 +36,7 @@ const (
 	downEntry
 	ackedEntry
 	stayEntry
+	newFlowEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -66,6 +68,7 @@ type flowAccountMark struct {
 // sourceMark says how far a flow of the downlink has got.
 type sourceMark struct {
 	origin   uint64
+	address  session.Address // zero unless it is a new flow
 	receiver frame.Incarnation
 	epoch    session.Epoch
 	highest  [frame.Classes]frame.Number
@@ -144,6 +147,9 @@ func (p *phone) appendBooks(w words) words {
 		if s.TakenAt < p.relayed.at {
 			continue
 		}
+		if p.relayed.flowsInBooks > 0 && s.address != 0 && s.begunAt >= p.relayed.at {
+			w = w.with(newFlowEntry | uint64(s.address)<<32)
+		}
 		w = w.withSource(s)
 		for _, receipt := range s.receipts {
 			w = w.withSaved(receipt)
@@ -211,6 +217,7 @@ func readBooks(w words) (k bookRecord, sound bool) {
 		return n
 	}
 	k.spent = session.Spend{CreditVersion: session.Version(next()), Bytes: next(), ShortOf: next()}
+	var newFrom session.Address
 	for sound && len(w) > 0 {
 		switch first := next(); byte(first) {
 		case countEntry:
@@ -240,12 +247,14 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			m := k.rises[len(k.rises)-1]
 			m.round, m.Bytes = m.round+uint64(uint16(first>>16)), first>>32
 			k.rises = append(k.rises, m)
+		case newFlowEntry:
+			newFrom = session.Address(first >> 32)
 		case sourceEntry:
-			m := sourceMark{epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
+			m := sourceMark{address: newFrom, epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
 			for class := range m.highest {
 				m.highest[class] = frame.Number(next())
 			}
-			k.sources = append(k.sources, m)
+			k.sources, newFrom = append(k.sources, m), 0
 		default:
 			sound = false
 		}

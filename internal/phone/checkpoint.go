@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
@@ -23,6 +24,10 @@ type checkpointed struct {
 	booksDirty bool // see changedBooks
 	// sourcesDirty says that a flow of the downlink has begun, of which nothing has been taken yet.
 	sourcesDirty bool
+	// flowsInBooks counts those that have begun since, and that only its books have.
+	flowsInBooks int
+	renewals     flow.Rate // see renewForRoom
+	accounts     flow.Rate // see opensAccount
 	// filterDirty says that its strangerFilter has changed. filterRate limits the checkpoints for that.
 	filterDirty bool
 	filterRate  flow.Rate
@@ -31,7 +36,7 @@ type checkpointed struct {
 // outdate has the edge take a new checkpoint.
 func (p *phone) outdate() {
 	if r := p.relayed; r != nil && p.address != 0 {
-		r.checkpointed = checkpointed{at: p.now, counterAt: p.counter, reportsAt: p.usage.reports, booksDirty: r.booksDirty, filterRate: r.filterRate}
+		r.checkpointed = checkpointed{at: p.now, counterAt: p.counter, reportsAt: p.usage.reports, booksDirty: r.booksDirty, filterRate: r.filterRate, renewals: r.renewals, accounts: r.accounts}
 		p.relay.Outdated(p.index)
 		p.noteBooks()
 	}
@@ -67,7 +72,35 @@ func (p *phone) noteSealed() {
 	}
 }
 
-// keepSources precedes the taking of a packet, since books can only raise the flows that a checkpoint has. It follows the
+// flowsPerCheckpoint new flows share a checkpoint, once a phone has so many that one is dear.
+const flowsPerCheckpoint = 128
+
+// noteFlow follows the beginning of a flow. That may have displaced one which has been idle, and which must then be in the last checkpoint as it ended.
+func (p *phone) noteFlow(s *source) {
+	switch r := p.relayed; {
+	case r == nil:
+	case s.address != 0 && len(p.flows.sources.fromPhones) > fewSources && r.flowsInBooks < flowsPerCheckpoint && p.now.Sub(r.at) < sourceIdle && p.cfg.Topology.AtLevel(level.V7):
+		r.flowsInBooks++
+	default:
+		r.sourcesDirty = true
+	}
+}
+
+// accountCosts is how long a prepaid phone waits between two new flow accounts, for each that it has. That is about twenty times what
+// the checkpoint for one takes, so a UE that sends to thousands of phones has only that share of its edge.
+const accountCosts = 10 * time.Microsecond
+
+// opensAccount reports whether the phone may open a flow account beside so many, and if so takes the checkpoint's time from its ration.
+func (p *phone) opensAccount(beside int) bool {
+	r := p.relayed
+	if r == nil || r.accounts.Allows(p.now, time.Duration(beside)*accountCosts, time.Second) {
+		return true
+	}
+	p.refusedFlows++
+	return false
+}
+
+// keepSources precedes the taking of a packet, since books have only the flows that noteFlow has left to them. It follows the
 // filter's judgement, so that a stranger's first packet costs one checkpoint.
 func (p *phone) keepSources() {
 	if p.relayed != nil && p.relayed.sourcesDirty {

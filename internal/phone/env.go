@@ -39,6 +39,8 @@ type env struct {
 	pressedAt  mono.Time     // see Beam.Pressed
 	backlog    time.Duration // see Beam.SetBacklog
 
+	refusedFlows uint64 // see Beam.RefusedFlows
+
 	// Scratch space.
 	unpacked [session.MTU]byte
 	note     [frame.MaxHeader + frame.MaxNote]byte

@@ -144,6 +144,10 @@ func (w *wallet) shelveFlowAccounts() {
 // pay reports whether a packet may be sent in a flow, and if so counts it as open.
 func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int) bool {
 	now := host.clock()
+	if beside := len(w.flowAccounts) + len(w.shelf); w.profile.Prepaid && f.To.Phone() && beside >= manyFlowAccounts &&
+		w.findFlowAccount(f.Far, f.To, w.profile.Rating()) == nil && !host.opensAccount(beside) {
+		return false
+	}
 	o := w.flowAccountOf(host, f)
 	o.wanted = true
 	if f.To.Phone() { // the anchor replica that said that it had gone was lagging, or the phone would not have this stamp

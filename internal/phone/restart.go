@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -50,6 +51,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
+		p.beginNewFlows(books.sources)
 		books.replay(from.Steps, from.Reopen)
 		p.inheritBorrowed(books.borrowed)
 		p.catchUp(&books)
@@ -100,12 +102,28 @@ func (p *phone) hurryHeldCall() {
 	}
 }
 
+// beginNewFlows adds those that only the books have.
+func (p *phone) beginNewFlows(marks []sourceMark) {
+	ss := &p.active().sources
+	for _, m := range marks {
+		same := func(s *source) bool { return s.Origin == m.origin && s.Receiver == m.receiver }
+		if m.address != 0 && !slices.ContainsFunc(ss.byAddress[m.address].flows, same) {
+			ss.add(&source{Inbound: flow.Inbound{Origin: m.origin, Receiver: m.receiver}, address: m.address, begunAt: p.now})
+			p.relayed.flowsInBooks++
+		}
+	}
+}
+
 // catchUp takes books that are later than the phone's state.
 func (p *phone) catchUp(books *bookRecord) {
 	p.wallet.catchUp(p.now, books)
+	byOrigin := map[uint64][]*source{}
 	for s := range p.flows.sources.all {
-		for _, m := range books.sources {
-			if m.origin == s.Origin && m.receiver == s.Receiver {
+		byOrigin[s.Origin] = append(byOrigin[s.Origin], s)
+	}
+	for _, m := range books.sources {
+		for _, s := range byOrigin[m.origin] {
+			if m.receiver == s.Receiver {
 				s.TakeUpTo(p.now, m.epoch, m.highest)
 			}
 		}
@@ -144,7 +162,7 @@ func (p *phone) runningCount(n session.Count) **count {
 	}
 	for _, s := range f.sources.fromPhones {
 		ack := frame.Ack{By: s.Receiver, Credit: n.Credit}
-		if n.Same(ack.Receipt(session.ID(s.Origin), p.address)) && s.mayCount(n.Credit) {
+		if s.Origin == uint64(n.Session) && n.Same(ack.Receipt(session.ID(s.Origin), p.address)) && s.mayCount(n.Credit) {
 			return s.receiptUnder(n.Credit)
 		}
 	}

@@ -13,10 +13,16 @@ import (
 
 // A phone can forget no flow of its present epoch without the risk of taking a packet twice, and only its home can
 // give it another epoch. So it refuses no flow for lack of room. What it keeps is bounded as a gateway's is: by the pools.
+//
+// A relayed phone is the exception, since its edge codes all its flows in one step, while other UEs' calls wait. One that is full
+// begins no flow from a phone until it can forget another, and asks for a new epoch if that is what this takes.
 const (
 	// Past fewSources flows from gateways, or from phones, each new one displaces one of an earlier epoch that has been quiet for sourceIdle.
 	fewSources = 64
 	sourceIdle = 10 * time.Second
+	// A relayed phone is full with mostSources flows from phones, or as many counts that are not saved. The last
+	// sourcesForGuests of those are only for phones that it has sent to, so that strangers cannot end its calls.
+	mostSources, sourcesForGuests = 2048, 256
 )
 
 // sources is a phone's end of the flows to its session.
@@ -65,6 +71,9 @@ func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 			p.sendNote(packet.Source, 0, false, &frame.Gone{Receiver: packet.Receiver})
 		}
 		return nil
+	case origin.Phone() && p.relayed != nil && !p.hasRoomFor(packet.Source):
+		p.refusedFlows++
+		return nil
 	}
 	own = &source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}, begunAt: p.now}
 	if origin.Phone() {
@@ -72,11 +81,40 @@ func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 		f.uplink.Doubt(packet.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch))
 	}
 	f.sources.begin(p.now, own, p.incarnation())
-	if p.relayed != nil {
-		p.relayed.sourcesDirty = true
-	}
+	p.noteFlow(own)
 	return own
 }
+
+// hasRoomFor reports whether a relayed phone may begin a flow from another phone.
+func (p *phone) hasRoomFor(sender session.Address) bool {
+	f, most := p.flows, mostSources
+	if a := f.filter.phones[sender]; a == nil || a.answered == 0 {
+		most -= sourcesForGuests
+	}
+	if len(p.usage.counts) >= most {
+		return false
+	}
+	if len(f.sources.fromPhones) < most {
+		return true
+	}
+	idlest := idlestOf(p.now, f.sources.fromPhones)
+	if idlest != nil && idlest.Receiver.Life() >= p.incarnation().Life() {
+		p.renewForRoom()
+		return false
+	}
+	return idlest != nil
+}
+
+// renewForRoom asks for an epoch under which the present flows can be forgotten. That takes a moment's silence, so it waits for a call's end.
+func (p *phone) renewForRoom() {
+	r := p.relayed
+	if p.state == served && !r.lent && !p.frozen() && !p.voiceFlows(p.now) && r.renewals.Allows(p.now, time.Second, time.Second) {
+		p.askForNewEpoch()
+	}
+}
+
+// RefusedFlows counts the packets that have been dropped because they would have begun a flow at a phone which has too many.
+func (b *Beam) RefusedFlows() uint64 { return b.refusedFlows }
 
 // find returns an origin's flow to a receiver. That is nil if it has not begun, or another from the same address fences it.
 func (ss *sources) find(origin *frame.Origin, from session.Address, receiver frame.Incarnation) (own *source, fenced bool) {
@@ -97,21 +135,28 @@ func (ss *sources) find(origin *frame.Origin, from session.Address, receiver fra
 
 // begin adds a flow, and forgets those that it may.
 func (ss *sources) begin(now mono.Time, s *source, current frame.Incarnation) {
-	list := &ss.fromGateways
+	list := ss.fromGateways
 	if s.address != 0 {
-		list = &ss.fromPhones
+		list = ss.fromPhones
 	}
-	if idlest := idlestOf(now, *list); len(*list) >= fewSources && idlest != nil && ss.lives.Forget(idlest.Receiver, current) {
+	if idlest := idlestOf(now, list); len(list) >= fewSources && idlest != nil && ss.lives.Forget(idlest.Receiver, current) {
 		ss.forget(idlest)
 	}
-	*list = append(*list, s)
+	if s.address != 0 {
+		ss.forgetEarlierSessions(s.address)
+	}
+	ss.add(s)
+}
+
+func (ss *sources) add(s *source) {
 	if s.address == 0 {
+		ss.fromGateways = append(ss.fromGateways, s)
 		return
 	}
+	ss.fromPhones = append(ss.fromPhones, s)
 	if ss.byAddress == nil {
 		ss.byAddress = map[session.Address]senders{}
 	}
-	ss.forgetEarlierSessions(s.address)
 	at := ss.byAddress[s.address]
 	ss.byAddress[s.address] = senders{append(at.flows, s), at.forgotten}
 }
@@ -119,7 +164,7 @@ func (ss *sources) begin(now mono.Time, s *source, current frame.Incarnation) {
 // idlestOf returns the quiet flow of the earliest epoch, or nil.
 func idlestOf(now mono.Time, list []*source) (idlest *source) {
 	for _, s := range list {
-		if now.Sub(s.TakenAt) >= sourceIdle && (idlest == nil || s.Receiver < idlest.Receiver) {
+		if now.Sub(max(s.TakenAt, s.begunAt)) >= sourceIdle && (idlest == nil || s.Receiver < idlest.Receiver) {
 			idlest = s
 		}
 	}
@@ -150,6 +195,9 @@ func (ss *sources) forget(s *source) {
 	}
 	at := ss.byAddress[s.address]
 	ss.fromPhones, ss.byAddress[s.address] = slices.DeleteFunc(ss.fromPhones, is), senders{slices.DeleteFunc(at.flows, is), at.forgotten}
+	if at = ss.byAddress[s.address]; len(at.flows) == 0 && at.forgotten == 0 {
+		delete(ss.byAddress, s.address)
+	}
 }
 
 // senderAt returns the incarnation of the phone that has lately sent from an address, or zero.

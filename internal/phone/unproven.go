@@ -261,8 +261,8 @@ func (p *phone) writeOffParts(lostOf func(rise) uint64) {
 
 // latestReceiptFrom returns nil unless a phone with that address has sent something.
 func (p *phone) latestReceiptFrom(sender session.Address) (receipt *count) {
-	for _, s := range p.flows.sources.fromPhones {
-		if s.address == sender && len(s.receipts) > 0 {
+	for _, s := range p.flows.sources.byAddress[sender].flows {
+		if len(s.receipts) > 0 {
 			receipt = s.receipts[len(s.receipts)-1]
 		}
 	}

@@ -61,6 +61,7 @@ type walletHost interface {
 	refreshStatus()
 	expect(within time.Duration)
 	outdate()
+	opensAccount(beside int) bool
 	reportBy(at mono.Time)
 	reportReceipt(c **count, reading session.Count)
 	countTakenByPhones(account session.Account, bytes uint64)

@@ -51,6 +51,7 @@ func (p *Proxy) Counters(byName map[string]uint64) {
 	for f, n := range p.figures {
 		byName[figureNames[f]] += n
 	}
+	byName["edge_flows_refused"] += p.beam.RefusedFlows()
 	if p.own != nil {
 		p.own.Counters(byName)
 	}
