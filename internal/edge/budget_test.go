@@ -1,12 +1,14 @@
 package edge_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/edge"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -50,6 +52,46 @@ func (r *rig) fallBehind(d time.Duration) {
 }
 
 var budgetStories = []story{
+	{"bug 4057: marked packets that the core takes for data hold no call's place", func(r *rig) {
+		for i, plan := range []session.Service{{Data: true}, {Data: true, Voice: true, ListedVoice: true}} {
+			p := r.served(r.a1)
+			r.setPlan(p, fmt.Sprint("plan", i), plan)
+			r.wait(second)
+			defer r.call(p)()
+		}
+		r.wait(second)
+		r.a.SetBudget(r.Now(), 2)
+		phones, hangUp := r.callers(2)
+		frames := r.framesInASecond(phones)
+		r.require(slices.Min(frames) >= 98 && r.a.Calls() == 2, "the calls carry %v frames of 100, and the edge counts %d", frames, r.a.Calls())
+		hangUp()
+	}},
+	{"bug 4044: calls keep their ages through a takeover, with a voice flow or without", func(r *rig) {
+		for _, noFlow := range []bool{false, true} {
+			r.a.callTakes, r.a1.Full = 1, noFlow
+			var phones []*phone
+			for range 8 {
+				phones = append(phones, r.served(r.a1))
+			}
+			slices.SortFunc(phones, func(p, q *phone) int { return q.Address.Compare(p.Address) }) // a tie would spare the others
+			var hangUps []func()
+			for _, p := range phones {
+				hangUps = append(hangUps, r.call(p))
+				r.wait(105 * ms)
+			}
+			r.wait(second)
+			r.a.takeOver(50 * ms)
+			r.wait(3 * second)
+			r.a.callTakes = 15
+			r.fallBehind(3200 * ms)
+			frames := r.framesInASecond(phones)
+			r.require(slices.Min(frames[:4]) >= 98 && slices.Max(frames[6:]) <= 10, "from the oldest, the calls carry %v frames of 100", frames)
+			for _, hangUp := range hangUps {
+				hangUp()
+			}
+			r.wait(25 * second)
+		}
+	}},
 	{"an edge that stays short of time keeps its oldest calls whole, and takes the others back when it can", func(r *rig) {
 		r.a.callTakes = 1
 		phones, hangUp := r.callers(8)

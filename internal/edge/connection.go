@@ -31,6 +31,11 @@ type connection struct {
 	establishing [session.NetworkCount]*sessionRequest // the UE's request for a new session, until the gNB has set that up
 	setups       []n2.SessionID                        // of the PDU Session Resource Setup Requests that the gNB has yet to answer
 	timer        timer
+	// securing says that its gNB has yet to answer the request which gave it the key. Some take no other until they have.
+	securing bool
+	// setups that its gNB has put off are repeated at repeatAt. repeats counts that, since the last one that it took.
+	repeatAt timer
+	repeats  uint8
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
@@ -174,6 +179,7 @@ func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
+	e.stop(&c.repeatAt)
 	e.stop(&c.releaseAt)
 	e.unkeepConn(c)
 	delete(e.connections, c.AMF)

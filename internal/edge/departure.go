@@ -233,7 +233,7 @@ func (e *Edge) transferStatus(c *connection, container []byte) {
 	case u == nil || u.conn != c:
 	case u.departure != nil:
 		e.freeze(u)
-	case e.deregistrar.isToBeDismissed(u): // it has been recalled too late, and must be paged
+	case e.deregistrar.isToBeDismissed(u) || u.sessions[session.SOS].exists(): // it has been recalled too late, and must be paged
 		e.release(c, n2.FailureInTarget)
 	}
 }

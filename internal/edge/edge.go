@@ -329,7 +329,7 @@ func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 	case *n2.PDUSessionResourceSetupResponse:
 		e.setupAnswered(u, m)
 	case *n2.PDUSessionResourceModifyResponse:
-		e.resourcesModified(u, m.Added)
+		e.resourcesModified(u, m)
 	case *n2.PDUSessionResourceNotify:
 		e.resourcesLost(u, m)
 	case *n2.UERadioCapabilityInfoIndication:
@@ -351,6 +351,10 @@ func (e *Edge) onTarget(u *ue, ids n2.IDs, m n2.Message) {
 			return
 		}
 	case *n2.LocationReport: // HandoverNotify will have the cell
+		return
+	case *n2.HandoverRequired: // only its own failure ends that procedure at a gNB (TS 38.413 10.4)
+		e.counters[HandoversFailed]++
+		e.send(c, &n2.HandoverPreparationFailure{IDs: ids, Cause: n2.NotCompatibleWithState})
 		return
 	case *n2.HandoverNotify:
 		if c.hasRANID {

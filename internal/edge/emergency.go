@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/free5gc/nas/ie"
@@ -129,4 +130,46 @@ func (e *Edge) denial(u *ue, cause session.Cause) uint8 {
 		return ie.Cause5GMM_TrackingAreaNotAllowed
 	}
 	return ie.Cause5GMM_5GSSvcNotAllowed
+}
+
+// recall is a request for an emergency session that has crossed Handover Command. The target answers it if the UE comes there soon.
+// A conditional UE may stay for seconds, so it is then taken back, and answered here once the target has let it go.
+type recall struct {
+	conn    *connection         // that the request came on
+	request *nas.ULNASTransport // from when the UE has been taken back
+	timer   timer
+}
+
+// recallCaller takes such a request, whose count has not been taken.
+func (e *Edge) recallCaller(u *ue, pdu []byte) {
+	d, c := u.departure, u.conn
+	if u.recall.timer.runs() {
+		return
+	}
+	pdu = slices.Clone(pdu)
+	e.promptly(&u.recall.timer, recallAfter, func() {
+		if u.conn != c || u.departure != nil && (u.departure != d || d.frozen) {
+			return
+		}
+		after := u.security
+		plain, ok := after.open(pdu)
+		if !ok { // its handover was cancelled, and it has spoken since
+			return
+		}
+		m, _ := parseMM(plain)
+		u.security.uplink = after.uplink
+		u.recall.conn, u.recall.request = c, m.(*nas.ULNASTransport)
+		if u.departure != nil {
+			e.takeBack(u)
+		}
+		e.stay(u)
+	})
+}
+
+// answerRecalled follows the return of a connected UE's key.
+func (e *Edge) answerRecalled(u *ue) {
+	c, request := u.recall.conn, u.recall.request
+	if u.recall.conn, u.recall.request = nil, nil; request != nil && c == u.conn {
+		e.smf.payload(u, request)
+	}
 }

@@ -35,14 +35,14 @@ type record struct {
 	// sharedBytes is set when it is coded. Another edge has a use for only so much of it.
 	sharedBytes int
 
-	conn                 n2.AMFID // or zero
-	lastGNB              n2.GNBID
-	idleSince, hereSince records.Time
-	cameFrom             session.NodeID
-	knownToLack          session.Networks
-	renamed, paged       bool
-	ending               *ending
-	handover             handoverRecord
+	conn             n2.AMFID // or zero
+	lastGNB          n2.GNBID
+	since, hereSince records.Time // since when it has been idle, or else in a call, or zero
+	cameFrom         session.NodeID
+	knownToLack      session.Networks
+	renamed, paged   bool
+	ending           *ending
+	handover         handoverRecord
 
 	procedure procedure
 	about     n2.SessionID
@@ -62,7 +62,7 @@ func (r *record) Code(c *wire.Codec) {
 	r.sharedBytes = max(len(c.Buffer())-start, start-len(c.Buffer())) // a reader's buffer shrinks
 	wire.Int(c, &r.conn)
 	wire.Int(c, &r.lastGNB)
-	wire.Int(c, &r.idleSince)
+	wire.Int(c, &r.since)
 	wire.Int(c, &r.hereSince)
 	wire.Int(c, &r.cameFrom)
 	wire.Int(c, &r.knownToLack)
@@ -94,10 +94,13 @@ func (e *Edge) describe(r *record, u *ue) {
 		ending: u.ending, handover: e.describeHandover(u),
 		procedure: u.procedure, about: u.about, releasing: u.releasing, releaseAs: u.releaseAs, asked: u.voice.asked, modified: u.voice.modified,
 	}
-	if u.conn != nil {
+	switch {
+	case u.conn == nil:
+		r.since = clock.Keep(u.idleSince)
+	case u.voice.inCall:
+		r.conn, r.since = u.conn.AMF, clock.Keep(u.voice.since)
+	default:
 		r.conn = u.conn.AMF
-	} else {
-		r.idleSince = clock.Keep(u.idleSince)
 	}
 	if u.lastGNB != nil {
 		r.lastGNB = n2.GNBID(u.lastGNB.ID)
@@ -108,7 +111,7 @@ func (e *Edge) describe(r *record, u *ue) {
 // recall is the inverse of describe, but for the connection and the handover.
 func (e *Edge) recall(u *ue, r *record) {
 	clock := e.records().Clock()
-	u.idleSince, u.hereSince = min(clock.Recall(r.idleSince), e.now), min(clock.Recall(r.hereSince), e.now)
+	u.idleSince, u.hereSince = min(clock.Recall(r.since), e.now), min(clock.Recall(r.hereSince), e.now)
 	u.lastGNB, u.cameFrom, u.knownToLack, u.renamed, u.ending = e.findGNB(r.lastGNB), r.cameFrom, r.knownToLack, r.renamed, r.ending
 	u.procedure, u.about, u.releasing, u.releaseAs, u.voice.asked, u.voice.modified = r.procedure, r.about, r.releasing, r.releaseAs, r.asked, r.modified
 }

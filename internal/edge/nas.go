@@ -268,7 +268,10 @@ func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
 		case m.PayloadCntrType.Value == ie.PayloadCntrType_SMS:
 			e.smsf.hearCrossedSMS(u, inner)
 		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq:
-			e.noteTarget(u.conn, &crossedNote{pdu}) // it may be an emergency caller's
+			e.noteTarget(u.conn, &crossedNote{pdu})
+			if isEmergencyRequest(m) {
+				e.recallCaller(u, pdu)
+			}
 		}
 	}
 }

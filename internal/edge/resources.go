@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
@@ -81,7 +82,15 @@ func (u *ue) withoutResources() session.Networks {
 
 // setupAnswered takes PDU Session Resource Setup Response. One that names no session answers the oldest request.
 func (e *Edge) setupAnswered(u *ue, m *n2.PDUSessionResourceSetupResponse) {
-	c, ids := u.conn, m.Failed
+	c := u.conn
+	var ids []n2.SessionID
+	var putOff session.Networks
+	for _, s := range m.Failed {
+		ids = append(ids, s.ID)
+		if n, ok := u.sessions.find(s.ID); ok && s.Cause.IsHandoverTriggered() && c.repeats < mostRepeats {
+			putOff |= n.Set()
+		}
+	}
 	for _, s := range m.Ready {
 		ids = append(ids, s.ID)
 	}
@@ -97,12 +106,63 @@ func (e *Edge) setupAnswered(u *ue, m *n2.PDUSessionResourceSetupResponse) {
 			answered |= n.Set()
 		}
 	}
-	e.activated(u, m.Ready, answered)
+	if len(m.Ready) > 0 {
+		c.repeats = 0
+	}
+	e.activated(u, m.Ready, answered&^putOff)
+	if u.conn == c {
+		e.awaitRepeat(u)
+	}
+}
+
+// A gNB that is handing a UE over puts its setups off. They are repeated when the path is switched (TS 23.502 4.9.1.2.1), or else after
+// repeatWait and then ever twice as long, since no edge is told of an Xn handover that fails. An N2 handover has been refused: see depart.
+// Each repeat leaves out a NAS COUNT, so they are few.
+const repeatWait, mostRepeats = 25 * time.Millisecond, 8
+
+// putOff returns the sessions whose setup a connected UE's gNB has put off.
+func (u *ue) putOff() session.Networks {
+	c := u.conn
+	return c.tunnels.pending() &^ c.inContext & u.sessions.where(func(s *pduSession) bool { return !slices.Contains(c.setups, s.id) })
+}
+
+func (e *Edge) awaitRepeat(u *ue) {
+	c := u.conn
+	if u.putOff() == 0 || c.repeatAt.runs() {
+		return
+	}
+	e.promptly(&c.repeatAt, repeatWait<<c.repeats, func() {
+		if u.conn != c {
+			return
+		}
+		c.repeats++
+		requests, which := c.establishing, u.putOff()
+		e.closeTunnels(c, which)
+		if c.tunnels.pending() == 0 {
+			e.stop(&c.timer)
+		}
+		e.repeatSetups(u, which, requests)
+	})
+}
+
+// repeatSetups asks again for sessions that have no tunnel. A new one's accept goes along, since the UE has not had it.
+func (e *Edge) repeatSetups(u *ue, which session.Networks, requests [session.NetworkCount]*sessionRequest) {
+	for n := range which.All() {
+		switch {
+		case requests[n] == nil:
+			e.activate(u, n, nil)
+		case u.maySeal():
+			e.smf.acceptSession(u, n, requests[n])
+		default:
+			u.conn.notAdmitted |= n.Set()
+		}
+	}
 }
 
 // activated takes a gNB's answer to a request that secured the radio, set up sessions, or both. Those that are not ready have failed.
 func (e *Edge) activated(u *ue, ready []n2.SessionReady, answered session.Networks) {
 	c := u.conn
+	c.securing = false
 	answered &= c.tunnels.pending()
 	if answered == c.tunnels.pending() {
 		e.stop(&c.timer)

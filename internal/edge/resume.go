@@ -3,6 +3,7 @@ package edge
 import (
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -20,7 +21,7 @@ func (e *Edge) resumeUE(u *ue, r *record, conn *connectionRecord) {
 	case conn != nil:
 		e.resumeConn(u, conn)
 		e.followPlan(u)
-		e.resumeCall(u)
+		e.resumeCall(u, min(e.records().Clock().Recall(r.since), e.now))
 		e.steer(u)
 		e.awaitAnswer(u)
 	case r.conn != 0 || u.departure != nil && !u.isMovingIdle():
@@ -44,7 +45,9 @@ func (e *Edge) resumeConn(u *ue, r *connectionRecord) {
 		e.proxy.Locate(u.phone, u.cell)
 	}
 	if r.awaitsGNB {
+		c.securing = len(c.setups) == 0 && u.putOff() == 0
 		e.awaitGNB(c)
+		e.awaitRepeat(u)
 	}
 	if c.settling {
 		e.awaitSettling(c)
@@ -67,10 +70,16 @@ func (e *Edge) checkConn(c *connection) {
 	}
 }
 
-// resumeCall counts a call among those that the edge had before any shortage, which a takeover may well look like.
-func (e *Edge) resumeCall(u *ue) {
+// resumeCall gives a call its place among the others again, by which a shortage spares it. One whose record has none counts among the oldest.
+// A takeover may well look like a shortage, so each is made old enough not to be taken for its cause.
+func (e *Edge) resumeCall(u *ue, since mono.Time) {
 	e.keepCall(u)
-	u.voice.since = 0
+	if v := &u.voice; since != 0 && !v.inCall { // it has no voice flow
+		e.setInCall(u, true)
+		v.heard = e.now
+		e.after(&v.timer, voiceQuiet, func() { e.watchVoice(u) })
+	}
+	u.voice.since = max(since.Add(-surgeTakes), min(since, 1))
 }
 
 // awaitAnswer starts the timer of the procedure in which a UE has been asked something. When that runs out, it is asked anew.

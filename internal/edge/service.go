@@ -162,7 +162,7 @@ func (e *Edge) deliver(u *ue, m nas.Message, activate session.Networks) {
 		}
 		return
 	}
-	c.secured = true
+	c.secured, c.securing = true, true
 	request := &n2.InitialContextSetupRequest{
 		IDs: c.IDs, Admission: e.admission(u), KgNB: u.security.firstKgNB(), RadioCapability: u.radioCapability, NAS: e.sealed(u, m),
 	}
@@ -200,8 +200,12 @@ func (e *Edge) resume(u *ue) {
 	if u.gone || !u.registered || u.conn == nil || u.inHandover() || !u.maySeal() {
 		return
 	}
-	if u.procedure == modifying || u.procedure == releasingSession { // another session's packets do not wait for it
+	e.answerRecalled(u)
+	if u.procedure.isOfSession() { // another session's packets do not wait for it
 		e.activateWaiting(u)
+	}
+	if u.procedure == releasingSession && u.lacksVoiceFlow() { // nor does its call. The UE has been told once.
+		e.finish(u)
 	}
 	if u.procedure != noProcedure {
 		return
@@ -226,7 +230,7 @@ func (e *Edge) resume(u *ue) {
 // activateWaiting gets resources for a connected UE's sessions that have packets waiting, and reports whether there are any.
 func (e *Edge) activateWaiting(u *ue) bool {
 	wanted := u.waiting & u.withoutResources() &^ u.conn.notAdmitted
-	if !u.conn.secured {
+	if !u.conn.secured || u.conn.securing {
 		return false
 	}
 	for n := range wanted.All() {

@@ -105,23 +105,44 @@ func (e *sessionManager) payload(u *ue, m *nas.ULNASTransport) {
 		}
 		e.releaseSession(u, n, transaction, ie.Cause5GSM_RegularDeactivation)
 	case *nas.PDUSessRelComplete:
-		if u.procedure == releasingSession && u.about == n2.SessionID(id) {
-			u.knownToLack |= u.releasing
-			e.finish(u)
-			e.resume(u)
-		}
+		e.releaseAnswered(u, n2.SessionID(id))
 	case *nas.PDUSessModReq:
 		e.say(u, e.wrapped(id, &nas.PDUSessModRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(ie.Cause5GSM_SvcOptNotSupported)}))
 	case *nas.PDUSessModComplete:
 		e.modificationAnswered(u, n2.SessionID(id), true)
 	case *nas.PDUSessModCmdRej:
-		e.modificationAnswered(u, n2.SessionID(id), false)
+		e.commandRefused(u, n2.SessionID(id), transaction, inner.Cause5GSM)
 	case *nas.Status5GSM:
-		e.modificationAnswered(u, n2.SessionID(id), false)
+		e.commandRefused(u, n2.SessionID(id), transaction, inner.Cause5GSM)
 	default:
 		e.counters[BadMessages]++
 		e.say(u, e.wrapped(id, &nas.Status5GSM{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause)}))
 	}
+}
+
+// releaseAnswered takes a UE's word that it no longer has a session which it has been told to release.
+func (e *sessionManager) releaseAnswered(u *ue, id n2.SessionID) {
+	if u.procedure == releasingSession && u.about == id {
+		u.knownToLack |= u.releasing
+		e.finish(u)
+		e.resume(u)
+	}
+}
+
+// commandRefused takes a 5GSM STATUS, or the rejection of a change. Cause 43 says that the UE has no such session, which then ends
+// here too (TS 24.501 6.3.2.5, 6.5.3). But an answer to a command that is over may be about an earlier session with that ID.
+func (e *sessionManager) commandRefused(u *ue, id n2.SessionID, transaction uint8, cause *ie.Cause5GSM) {
+	if cause == nil || cause.Value != ie.Cause5GSM_InvalidPDUSessId {
+		e.modificationAnswered(u, id, false)
+		return
+	}
+	if n, ok := u.sessions.find(id); ok && (transaction != 0 || u.procedure == modifying && u.about == id) {
+		e.dropSessions(u, n.Set())
+		u.knownToLack |= n.Set()
+		e.resume(u)
+		return
+	}
+	e.releaseAnswered(u, id)
 }
 
 func smCause(value uint8) *ie.Cause5GSM { return &ie.Cause5GSM{Value: value} }

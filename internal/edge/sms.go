@@ -227,7 +227,7 @@ func causeOf(err error) uint8 {
 
 // isFreeForSMS is false in a handover, whose target goes on from the context. An idle UE is paged until it has been given up.
 func (u *ue) isFreeForSMS() bool {
-	return u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && (!u.inHandover() || u.mayBePaged())
+	return u.hasPhone && u.registered && u.ending == nil && (u.procedure == noProcedure || u.procedure.isOfSession()) && (!u.inHandover() || u.mayBePaged())
 }
 
 func (u *ue) hearsSMS() bool {

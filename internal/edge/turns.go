@@ -203,6 +203,9 @@ func (e *Edge) commandNow(u *ue) {
 
 // setInCall notes whether a UE is in a call.
 func (e *Edge) setInCall(u *ue, inCall bool) {
+	if u.voice.inCall != inCall {
+		e.touch(u)
+	}
 	u.voice.inCall = inCall
 	e.endPromise(u)
 	if inCall {

@@ -99,6 +99,7 @@ type ue struct {
 
 	// ending is set once the core has ended its session, or it is connected and barred, until the UE has been told.
 	ending          *ending
+	recall          recall
 	barWatch        timer // runs while a bar waits for the end of an emergency
 	radioCapability []byte
 
@@ -145,9 +146,12 @@ const (
 // Each NAS message is sent five times (TS 24.501 10.2, 10.3). Its timer is the standard's, which holds for satellites in low orbit too.
 const nasTries = 5
 
+// isOfSession reports whether a procedure is about one PDU session, and so holds up nothing but another of those.
+func (p procedure) isOfSession() bool { return p == modifying || p == releasingSession }
+
 // wait returns a procedure's timer: T3591 or T3592 for a session, and otherwise one of T3522 to T3570.
 func (p procedure) wait() time.Duration {
-	if p == modifying || p == releasingSession {
+	if p.isOfSession() {
 		return 16 * time.Second
 	}
 	return 6 * time.Second
@@ -284,6 +288,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.stop(&u.unheard)
 	e.stop(&u.paging)
 	e.stop(&u.barWatch)
+	e.stop(&u.recall.timer)
 	e.stop(&u.probing)
 	e.unplanMove(u)
 	e.stop(&u.voice.timer)

@@ -58,8 +58,11 @@ func isVoice(packet []byte) bool {
 	return len(packet) >= 20 && packet[0]>>4 == 4 && packet[1]&^3 == expedited && packet[9] == protocolUDP
 }
 
-// voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer. It reports whether the call has a place.
+// voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer. It reports false if the call has no place.
 func (e *Edge) voiceHeard(u *ue, n session.Network, far session.Address) bool {
+	if (!u.voice.inCall || !u.service.Voice) && !e.isCall(u, n, far) {
+		return true
+	}
 	if v := &u.voice; !v.inCall || !v.on.Has(n) {
 		if !v.inCall {
 			v.on = n.Set()
@@ -76,6 +79,18 @@ func (e *Edge) voiceHeard(u *ue, n session.Network, far session.Address) bool {
 	u.voice.heard, u.voice.heardOn[n] = e.now, e.now
 	e.budget.current.voice++
 	return true
+}
+
+// isCall reports whether the core carries a UE's marked packets as voice. Any UE can mark them, and only a call takes a place.
+// far is zero if that is not known yet.
+func (e *Edge) isCall(u *ue, n session.Network, far session.Address) bool {
+	if n == session.SOS || e.topology.ExemptionOf(far) == session.Emergency {
+		return true
+	}
+	if u.service.FreeDestinations && e.topology.ExemptionOf(far) == session.Free {
+		return !u.barred
+	}
+	return u.service.Voice && !u.barred && !u.noCredit && (far == 0 || e.topology.CarriesVoice(&u.service, far))
 }
 
 // keepCall takes a UE that has come with a voice flow, from another gNB or an earlier process, to be in its call still.
@@ -114,7 +129,7 @@ func (e *Edge) modifyIfDue(u *ue) {
 		}
 		want := s
 		want.bitsPerS, want.flows, want.filters = rateOf(u.service), onlyData, 0
-		if inCall && (u.service.Voice || n == session.SOS) && !c.refusals.voiceFlow.Has(n) {
+		if u.wantsVoiceFlow(n) {
 			want.flows, want.filters = want.flows.With(n2.VoiceFlow), u.filtersOf(n)
 		}
 		if want != s && want != c.refusals.change[n] {
@@ -123,6 +138,20 @@ func (e *Edge) modifyIfDue(u *ue) {
 		}
 	}
 	e.answerIfSettled(u)
+}
+
+func (u *ue) wantsVoiceFlow(n session.Network) bool {
+	return u.voice.inCall && u.voice.on.Has(n) && (u.service.Voice || n == session.SOS) && !u.conn.refusals.voiceFlow.Has(n)
+}
+
+// lacksVoiceFlow reports whether a connected UE's call is due one.
+func (u *ue) lacksVoiceFlow() bool {
+	for n := range u.conn.tunnels.active().All() {
+		if u.wantsVoiceFlow(n) && !u.sessions[n].flows.Has(n2.VoiceFlow) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
@@ -206,8 +235,15 @@ func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
 }
 
 // resourcesModified takes the gNB's part of the answer. One that lists no session has failed as a whole.
-func (e *Edge) resourcesModified(u *ue, added []n2.SessionFlows) {
-	for _, a := range added {
+func (e *Edge) resourcesModified(u *ue, m *n2.PDUSessionResourceModifyResponse) {
+	c := u.conn
+	moved, _ := e.usable(c.gnb, u, m.Moved)
+	for n := range c.tunnels.active().All() {
+		if to := moved[n]; to != nil && to.Downlink != c.tunnels[n].downlink { // TS 38.413 8.2.3.2
+			e.setDownlink(c, n, to.Downlink, c.tunnels[n].flows)
+		}
+	}
+	for _, a := range m.Added {
 		if n, ok := u.sessions.find(a.ID); ok && u.conn.tunnels[n].downlink.Exists() {
 			u.conn.tunnels[n].flows |= a.Flows
 		}

@@ -98,17 +98,14 @@ func (e *pathSwitcher) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	delete(c.gnb.connections, c.RAN)
 	c.gnb, u.lastGNB = g, g
 	e.name(c, m.RAN)
-	// The source will answer for nothing more. A new session that has not come along is released, like one that was refused.
+	// The source will answer for nothing more. The target is asked for what the source had yet to set up.
 	c.notAdmitted |= c.tunnels.active() &^ taken
-	for n := range (c.tunnels.pending() &^ taken).All() {
-		if c.establishing[n] != nil {
-			c.notAdmitted |= n.Set()
-		}
-	}
+	overtaken, requests := c.tunnels.pending()&^taken, c.establishing
 	e.closeTunnels(c, session.AllNetworks&^taken)
-	c.setups = nil
+	c.setups, c.securing, c.repeats = nil, false, 0
 	clear(c.establishing[:])
 	e.stop(&c.timer)
+	e.stop(&c.repeatAt)
 	for n := range taken.All() {
 		e.setDownlink(c, n, ready[n].Downlink, ready[n].Flows)
 	}
@@ -134,6 +131,7 @@ func (e *pathSwitcher) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 		}
 	}
 	e.modifyAfresh(c)
+	e.repeatSetups(u, overtaken, requests)
 	e.stay(u)
 }
 

@@ -134,11 +134,13 @@ func (r *reader) message(parsed ngap.Message) Message {
 			out.Ready = append(out.Ready, r.setUp(s.PDUSessionID, s.PDUSessionResourceSetupResponseTransfer))
 		}
 		for _, s := range maybe(m.PDUSessionResourceFailedToSetupListSURes).List {
-			out.Failed = append(out.Failed, r.session(s.PDUSessionID))
+			out.Failed = append(out.Failed, r.failed(s))
 		}
 		return out
 	case *ngap.PDUSessionResourceModifyResponse:
-		return &PDUSessionResourceModifyResponse{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Added: r.added(maybe(m.PDUSessionResourceModifyListModRes))}
+		out := &PDUSessionResourceModifyResponse{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
+		out.Added, out.Moved = r.modified(maybe(m.PDUSessionResourceModifyListModRes))
+		return out
 	case *ngap.PDUSessionResourceNotify:
 		out := &PDUSessionResourceNotify{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), LostFlows: r.lost(maybe(m.PDUSessionResourceNotifyList))}
 		for _, s := range maybe(m.PDUSessionResourceReleasedListNot).List {

@@ -66,12 +66,13 @@ type (
 	PDUSessionResourceSetupResponse struct {
 		IDs
 		Ready  []SessionReady
-		Failed []SessionID
+		Failed []SessionFailure
 	}
 	// PDUSessionResourceModifyResponse answers a change of a session's flows or rate (9.2.1.6).
 	PDUSessionResourceModifyResponse struct {
 		IDs
 		Added []SessionFlows // of each session that has been modified
+		Moved []SessionReady // those of them that have a new downlink tunnel
 	}
 	// PDUSessionResourceNotify says what the gNB has given up of its own accord (9.2.1.7).
 	PDUSessionResourceNotify struct {

@@ -183,7 +183,14 @@ func (r *reader) setUp(id *ie.PDUSessionID, b *aper.OctetString) SessionReady {
 	return s
 }
 
-func (r *reader) added(list *ie.PDUSessionResourceModifyListModRes) (all []SessionFlows) {
+// failed takes a cause that cannot be read for "unspecified".
+func (r *reader) failed(item ie.PDUSessionResourceFailedToSetupItemSURes) SessionFailure {
+	var t ie.PDUSessionResourceSetupUnsuccessfulTransfer
+	new(reader).transfer(item.PDUSessionResourceSetupUnsuccessfulTransfer, &t)
+	return SessionFailure{ID: r.session(item.PDUSessionID), Cause: causeOf(t.Cause)}
+}
+
+func (r *reader) modified(list *ie.PDUSessionResourceModifyListModRes) (added []SessionFlows, moved []SessionReady) {
 	for _, s := range list.List {
 		var t ie.PDUSessionResourceModifyResponseTransfer
 		r.transfer(s.PDUSessionResourceModifyResponseTransfer, &t)
@@ -191,9 +198,12 @@ func (r *reader) added(list *ie.PDUSessionResourceModifyListModRes) (all []Sessi
 		for _, f := range maybe(t.QosFlowAddOrModifyResponseList).List {
 			of.Flows = of.Flows.With(r.flow(f.QosFlowIdentifier))
 		}
-		all = append(all, of)
+		added = append(added, of)
+		if t.DLNGUUPTNLInformation != nil {
+			moved = append(moved, SessionReady{ID: of.ID, Downlink: r.tunnel(t.DLNGUUPTNLInformation)})
+		}
 	}
-	return all
+	return added, moved
 }
 
 func (r *reader) lost(list *ie.PDUSessionResourceNotifyList) (all []SessionFlows) {

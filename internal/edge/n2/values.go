@@ -173,6 +173,12 @@ type SessionFlows struct {
 	Flows Flows
 }
 
+// SessionFailure is a PDU session for which a gNB has set up no resources (9.3.4.16).
+type SessionFailure struct {
+	ID    SessionID
+	Cause Cause
+}
+
 // SessionUplink is where an edge takes a PDU session's uplink.
 type SessionUplink struct {
 	ID     SessionID
@@ -223,6 +229,12 @@ const (
 type Cause struct {
 	Group CauseGroup
 	Value uint8
+}
+
+// IsHandoverTriggered reports whether a gNB has ended a procedure only because it is handing the UE over (8.4.1.2).
+func (c Cause) IsHandoverTriggered() bool {
+	return c == Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentNgIntraSystemHandoverTriggered)} ||
+		c == Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentXnHandoverTriggered)}
 }
 
 // The causes that an edge gives.

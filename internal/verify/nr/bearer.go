@@ -116,8 +116,12 @@ func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
 		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
 	}
 	response := &ngap.PDUSessionResourceSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
-	if r.gnb.NoSessions || !r.hasRoom() {
+	if putOff := r.gnb.PutsOff > 0; putOff || r.gnb.NoSessions || !r.hasRoom() {
 		cause := ie.CauseRadioNetworkPresentRadioResourcesNotAvailable
+		if putOff {
+			r.gnb.PutsOff--
+			cause = ie.CauseRadioNetworkPresentXnHandoverTriggered
+		}
 		why := r.gnb.pack(&ie.PDUSessionResourceSetupUnsuccessfulTransfer{Cause: radioCause(cause)})
 		item := ie.PDUSessionResourceFailedToSetupItemSURes{PDUSessionID: asked.PDUSessionID, PDUSessionResourceSetupUnsuccessfulTransfer: why}
 		response.PDUSessionResourceFailedToSetupListSURes = &ie.PDUSessionResourceFailedToSetupListSURes{List: []ie.PDUSessionResourceFailedToSetupItemSURes{item}}
@@ -154,6 +158,11 @@ func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
 		case field.QosFlowToReleaseList != nil:
 			b.flows = slices.DeleteFunc(b.flows, func(qfi int64) bool { return qfi == field.QosFlowToReleaseList.List[0].QosFlowIdentifier.Value })
 		}
+	}
+	if r.gnb.MovesTunnels && b.teid != 0 {
+		r.gnb.closeTunnel(b.teid)
+		b.teid = b.newTEID()
+		answer.DLNGUUPTNLInformation = r.gnb.endOf(b.teid)
 	}
 	if answer.QosFlowFailedToAddOrModifyList == nil {
 		r.deliverNAS(asked.NASPDU)

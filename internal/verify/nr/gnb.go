@@ -47,6 +47,10 @@ type GNB struct {
 	Full bool
 	// NoSessions has it refuse the resources of every session.
 	NoSessions bool
+	// PutsOff is how many more of them it refuses as if it were handing the UE over.
+	PutsOff int
+	// MovesTunnels has it give a session a new tunnel with each modification.
+	MovesTunnels bool
 	// MostSessions, unless it is zero, is how many of a UE's sessions it has room for, also as a handover's target.
 	MostSessions int
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
