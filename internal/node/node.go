@@ -17,6 +17,7 @@ import (
 
 	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
+	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
 	"baton/internal/history/eventstore"
@@ -25,6 +26,7 @@ import (
 	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/pki"
+	"baton/internal/network/witness"
 	"baton/internal/node/driver"
 	"baton/internal/protocol/admin"
 	"baton/internal/replica/store"
@@ -60,6 +62,7 @@ type Node struct {
 	driver        *driver.Driver
 	socket        *udp.Pump
 	disk          *store.Store
+	witnessMemory *shm.File            // or nil
 	history       *eventstore.Store    // or nil
 	backfill      *eventstore.Backfill // of history
 	backfillSince time.Time
@@ -116,6 +119,7 @@ func Start(o Options) (*Node, error) {
 		Socket: n.socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
 		History: n.openHistory(&o), Spawn: func(work func()) { go work() },
+		WitnessMemory: func() witness.Memory { return n.openWitnessMemory(&o) },
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
@@ -191,7 +195,7 @@ func (n *Node) close() error {
 	if n.history != nil {
 		n.history.Close()
 	}
-	closeErr := errors.Join(n.disk.Close(), n.socket.Close())
+	closeErr := errors.Join(n.disk.Close(), n.socket.Close(), n.closeWitnessMemory())
 	if n.failure != nil {
 		return n.failure
 	}

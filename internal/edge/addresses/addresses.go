@@ -6,6 +6,7 @@
 //	tape.go    the last N2 packets, which a successor reads again
 //	link.go    addresses that belong to no machine, and the routes that bring their packets in
 //	arp.go     how those move between machines
+//	watch.go   whether their interfaces still work
 //	yield.go   what still comes to a member that has given them up
 package addresses
 
@@ -56,6 +57,8 @@ type Config struct {
 	Owner string
 	// OneQueue leaves Core's priority queue shut, for the lab, whose links have their own.
 	OneQueue bool
+	// Replaced, unless it is nil, is called when another interface has taken the place of one on the link. The Set is of no use from then on.
+	Replaced func()
 }
 
 // Set is one member's hold on the addresses. Use its sockets only between Take and Leave. It is for one goroutine, but for SendN2 and Answer.
@@ -178,6 +181,14 @@ func (s *Set) stopOverhearing() {
 		s.stopN2()
 		s.stopN2 = nil
 	}
+}
+
+// Lame returns why packets for the addresses cannot reach this machine, or nothing. Any goroutine may call it.
+func (s *Set) Lame() string {
+	if s.link == nil {
+		return ""
+	}
+	return *s.link.lame.Load()
 }
 
 // Take makes this the active member. On a link it has the addresses once Answer has announced them, and wake asks for a call of that.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ type link struct {
 	flooded   net.HardwareAddr // N2's, if the mirror can overhear it
 	speakers  []*speaker       // one for each interface
 	local     sync.WaitGroup   // the rules for this machine's own packets are being added
+
+	lame         atomic.Pointer[string]
+	stopWatching func() // or nil
 }
 
 type floating struct {
@@ -67,6 +71,7 @@ func openLink(c Config) (*link, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.close())
 	}
+	l.watch(c.Replaced)
 	return l, nil
 }
 
@@ -113,10 +118,12 @@ func (l *link) deviceOf(address netip.Addr) (found *net.Interface, err error) {
 			return nil, fmt.Errorf("%v is this machine's own, so it cannot move to the other member; give the edge addresses that no machine has", address)
 		}
 		if found == nil && a.Contains(address.AsSlice()) {
-			if found, err = net.InterfaceByIndex(a.LinkIndex); err != nil {
+			device, err := l.kernel.LinkByIndex(a.LinkIndex)
+			if err != nil {
 				return nil, err
-			} else if len(found.HardwareAddr) != macBytes {
-				found = nil
+			}
+			if is := device.Attrs(); len(is.HardwareAddr) == macBytes && is.Flags&net.FlagLoopback == 0 {
+				found = &net.Interface{Index: is.Index, Name: is.Name, HardwareAddr: is.HardwareAddr}
 			}
 		}
 	}
@@ -221,6 +228,9 @@ func (l *link) leave() (err error) {
 
 // close leaves the other rules, so that the machine stays silent until the next process. They end with a reboot.
 func (l *link) close() error {
+	if l.stopWatching != nil {
+		l.stopWatching()
+	}
 	err := except(unix.EPERM, l.leave())
 	for _, s := range l.speakers {
 		err = errors.Join(err, s.close())

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"baton/internal/edge/pair"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
+	"baton/internal/network/witness"
 	"baton/internal/protocol/signed"
 )
 
@@ -46,6 +48,7 @@ type gate struct {
 	frames          sync.Pool
 	yields, leaving atomic.Bool
 	stop            atomic.Bool
+	stoppedIn       atomic.Uint64 // the last pairing in which it has given way
 
 	// For the loop.
 	serves, over chan struct{} // each is closed once that is so
@@ -53,6 +56,7 @@ type gate struct {
 	standing     atomic.Pointer[standing]
 	freshUntil   atomic.Int64
 	sureUntil    atomic.Int64
+	givesWayIn   atomic.Uint64 // a pairing, or zero
 	stream       atomic.Uint64
 	room         atomic.Bool
 	unsent       atomic.Int64  // turns
@@ -94,6 +98,9 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 		}
 		last, err = g.member, g.live(ctx)
 		g.member.Counters(past)
+		if last.Dismissed() {
+			err = errors.Join(err, errors.New(last.Over()+"; start it where the file has it, from a new bundle"))
+		}
 	}
 	return err
 }
@@ -137,19 +144,23 @@ func (g *gate) run() {
 	defer close(g.over)
 	m := g.member
 	for due, yielded := mono.Time(0), false; !g.stop.Load(); {
+		sleptAt := mono.Now()
 		batch := g.conn.Read(0, due)
 		now := mono.Now()
+		m.Woke(now, sleptAt, due)
+		m.SetLame(g.addresses.Lame())
 		m.SetTopology(g.latest.Load())
 		for i := 0; i < len(batch) && !g.lab.Cut(); i++ {
 			m.Receive(now, batch[i])
 		}
-		yields := g.yields.Load() // before the turns are taken, so that it has the last
+		yields, stoppedIn := g.yields.Load(), g.stoppedIn.Load() // before the turns are taken, so that it has the last
 		for range len(g.posted) {
 			turn := <-g.posted
 			m.Post(now, &turn.Frame)
 			g.courier = turn.courier
 			g.frames.Put(turn)
 		}
+		m.Stopped(witness.PairingID(stoppedIn))
 		if yields && !yielded {
 			m.Yield()
 			yielded = true
@@ -219,6 +230,10 @@ func (g *gate) show(now mono.Time) {
 	g.room.Store(demand.Room)
 	if piece := uint32(m.LastPiece()); g.lastPiece.Swap(piece) != piece {
 		g.core.Wake()
+	}
+	if in, why := m.GivesWay(); g.givesWayIn.Swap(uint64(in)) != uint64(in) && in != 0 {
+		g.core.Wake()
+		g.Log.Warn("it gives way to its mirror", "why", why)
 	}
 	if g.stream.Swap(demand.Stream) != demand.Stream {
 		g.core.Wake()
@@ -334,6 +349,23 @@ func (g *gate) await(patience time.Duration, done func() bool) bool {
 func (g *gate) yield() {
 	g.tell(&g.yields)
 	g.await(leavePatience, func() bool { return g.standing.Load().role == pair.Alone })
+}
+
+// giveWay stops the loop for a mirror that is sounder. It returns when that has taken over, or will not.
+func (l *loop) giveWay(ctx context.Context) {
+	g := l.gate
+	if g == nil {
+		return
+	}
+	in := g.givesWayIn.Load()
+	if in == 0 {
+		return
+	}
+	l.emptyIntakes()
+	g.stoppedIn.Store(in)
+	g.conn.Wake()
+	g.await(math.MaxInt64/2, func() bool { return g.givesWayIn.Load() != in || ctx.Err() != nil })
+	l.lastTurn = false
 }
 
 // drain waits for the last turns to leave.

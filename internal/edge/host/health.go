@@ -70,6 +70,9 @@ func (s *standing) describe(r *peer.EdgeReport) {
 	}
 	r.Members, r.Unmirrored = make([]peer.MemberReport, federation.MaxMembers), s.trouble
 	r.Members[s.member] = peer.MemberReport{Role: s.role.String(), Release: level.This()}
+	if s.role == pair.Active && s.trouble != "" { // its mirror could not serve
+		r.Members[s.member].Role = peer.RoleAlone
+	}
 	r.Members[1-s.member] = peer.MemberReport{Role: peer.RoleSilent}
 	if s.partner.Heard {
 		r.Members[1-s.member] = peer.MemberReport{Role: s.partner.Role.String(), Release: s.partner.Release}
@@ -94,10 +97,10 @@ func (h *Health) Ready() error {
 	switch s := h.standing.Load(); {
 	case s == nil || s.role.Serves():
 		return h.read().unready
-	case s.role == pair.Mirror:
-		return nil
 	case s.trouble != "":
 		return fmt.Errorf("it is %v: %s", s.role, s.trouble)
+	case s.role == pair.Mirror:
+		return nil
 	default:
 		return fmt.Errorf("it is %v", s.role)
 	}
@@ -166,6 +169,9 @@ func (l *loop) unready(now mono.Time) error {
 
 // refusal returns what the operator has to mend between the edge and a gNB, if anything.
 func (l *loop) refusal(now mono.Time, status *edge.Status) string {
+	if lame := l.addresses.Lame(); lame != "" {
+		return "its gNBs or its core cannot reach it: " + lame
+	}
 	if l.records.Spilled() {
 		return "/dev/shm is full, so its UEs would lose their sessions if it were restarted; make room there, and restart it"
 	}

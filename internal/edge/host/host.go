@@ -81,18 +81,39 @@ type process struct {
 
 // Run serves the edge's gNBs until ctx ends, or stands by to. Then it yields to its mirror. If it has none, it hands in its last
 // counts, and leaves its associations and UEs to its next process.
-func (e Edge) Run(ctx context.Context) (err error) {
+func (e Edge) Run(ctx context.Context) error {
+	for {
+		opened, reopen := context.WithCancelCause(ctx)
+		next, err := e.run(opened, func() { reopen(errReopens) })
+		if reopen(nil); err != nil || !errors.Is(context.Cause(opened), errReopens) {
+			return err
+		}
+		e.Log.Info("an interface has been replaced, so it opens its addresses again")
+		e = next
+	}
+}
+
+// errReopens is a restart within the process. Its sockets were bound to an interface that has gone.
+var errReopens = fmt.Errorf("%w on another interface", ErrRestart)
+
+// run returns what another run would start from.
+func (e Edge) run(ctx context.Context, reopen func()) (next Edge, err error) {
 	if !e.Topology.IsMember(e.Member) {
-		return fmt.Errorf("%s is no edge, or is retired", e.Topology.NodeName(e.Member))
+		return e, fmt.Errorf("%s is no edge, or is retired", e.Topology.NodeName(e.Member))
 	}
 	p := &process{Edge: e, self: e.Credentials.Node, lab: cmp.Or[Lab](e.Lab, noLab{}), parting: addresses.Parting{Awaited: true}, leavesRecords: true, leavesSent: true}
 	p.latest.Store(e.Topology)
-	if err := p.openAddresses(); err != nil {
-		return err
+	if err := p.openAddresses(reopen); err != nil {
+		return e, err
 	}
-	defer func() { err = errors.Join(err, p.addresses.Close(p.parting)) }()
+	defer func() {
+		if errors.Is(context.Cause(ctx), errReopens) {
+			p.parting = addresses.Parting{} // or their keeper would shut down the associations that go on
+		}
+		err = errors.Join(err, p.addresses.Close(p.parting))
+	}()
 	if p.core, err = p.lab.Shape(p.addresses.Core); err != nil {
-		return err
+		return e, err
 	}
 	closeMemories := p.openMemories()
 	defer func() { err = errors.Join(err, closeMemories()) }()
@@ -108,13 +129,15 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, p.core.Wake)()
 
 	if e.Topology.Replicas(p.self.Shard()) == federation.MaxMembers { // a retired member may return
-		return p.runPaired(ctx)
+		err = p.runPaired(ctx)
+		p.State = *p.files.State()
+		return p.Edge, err
 	}
 	store := records.Open(p.recordMemory, p.laneMemories...)
 	if !pair.Single(p.seatMemory, store) {
 		udp.EmptyOutbox(p.outboxMemory)
 	}
-	return p.serve(ctx, store, nil)
+	return e, p.serve(ctx, store, nil)
 }
 
 func (p *process) listening(serves bool) {
@@ -124,11 +147,11 @@ func (p *process) listening(serves bool) {
 	}
 }
 
-func (p *process) openAddresses() (err error) {
+func (p *process) openAddresses(reopen func()) (err error) {
 	t, settings := p.Topology, p.Topology.EdgeOf(p.self)
 	c := addresses.Config{
 		Core: p.lab.Bound(t.Node(p.self).Bound()), N3: p.lab.Bound(settings.N3), N2: sctp.Address{AddrPort: p.lab.Bound(settings.N2), UDPPort: settings.SCTPOverUDP},
-		Owner: fmt.Sprintf("%x %v", p.Credentials.Authority.RawSubjectPublicKeyInfo, p.self.Core()), OneQueue: p.Lab != nil,
+		Owner: fmt.Sprintf("%x %v", p.Credentials.Authority.RawSubjectPublicKeyInfo, p.self.Core()), OneQueue: p.Lab != nil, Replaced: reopen,
 	}
 	if t.Replicas(p.self.Shard()) == federation.MaxMembers {
 		c.Core = p.lab.Bound(t.MeshAddress(p.self))

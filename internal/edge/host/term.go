@@ -80,10 +80,9 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 
 	for ctx.Err() == nil && !l.deposed() {
 		l.turn(mono.Never)
+		l.giveWay(ctx)
 	}
-	if l.lastTurn = true; len(l.fromCore.unread)+len(l.fromGNBs.unread)+len(l.n3Queues.held) > 0 && !l.deposed() {
-		l.turn(0)
-	}
+	l.emptyIntakes()
 	if g != nil {
 		g.yield()
 	}
@@ -91,6 +90,13 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 		l.save()
 	}
 	return l.end(context.Cause(ctx))
+}
+
+// emptyIntakes acts on what has been read from the sockets, which no successor would find there.
+func (l *loop) emptyIntakes() {
+	if l.lastTurn = true; len(l.fromCore.unread)+len(l.fromGNBs.unread)+len(l.n3Queues.held) > 0 && !l.deposed() {
+		l.turn(0)
+	}
 }
 
 // outlivesProcess reports whether a next process would find its records.

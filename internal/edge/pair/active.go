@@ -52,6 +52,10 @@ type active struct {
 	wantsOut  bool // for other witnesses
 	yielding  bool
 	yieldedAt mono.Time // when it first told its mirror so, in this pairing
+
+	notSlowAt mono.Time
+	givesWay  string // why, if it does
+	stopped   bool   // its loop has, for that
 }
 
 // gated is a turn that may leave once the mirror has the stream up to its end.
@@ -168,7 +172,7 @@ func (m *Member) Leaving(turn uint64, bytes int) {
 // Left says that a turn's packets have been sent on N3. Flush should follow at once, or a successor would take them off the bill.
 func (m *Member) Left(turn uint64) {
 	a := &m.active
-	isNews := a.yielding
+	isNews := a.yielding || a.stopped
 	for len(a.gate) > 0 && a.gate[0].turn <= turn {
 		isNews, a.gate = isNews || a.gate[0].bills, a.gate[1:]
 	}
@@ -186,7 +190,7 @@ func (m *Member) Yield() {
 
 func (m *Member) yields() bool {
 	a := &m.active
-	return m.role() == Active && (a.yielding && len(a.gate) == 0 || m.now.Sub(a.postedAt) > hungAfter && m.now < a.freshUntil)
+	return m.role() == Active && ((a.yielding || a.stopped) && len(a.gate) == 0 || m.now.Sub(a.postedAt) > hungAfter && m.now < a.freshUntil)
 }
 
 func (m *Member) hearAsActive(p *status) {
@@ -223,12 +227,13 @@ func (m *Member) watchMirror() (next mono.Time) {
 		a.yieldedAt = m.now
 	}
 	// A mirror that claims and does not win has no use for this pairing, and its claim may have spoilt it for this member too.
-	awaitsMirror := a.yieldedAt != 0 && m.now.Sub(a.yieldedAt) < yieldPatience
-	if !a.wantsOut && !awaitsMirror && (p.claims && p.pairing == m.seat.terms.id || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
+	mirrorClaims := p.claims && p.pairing == m.seat.terms.id
+	awaitsMirror := a.yieldedAt != 0 && m.now.Sub(a.yieldedAt) < yieldPatience || m.missesCore() && m.now.Sub(m.panel.wholeAt) < lossyPatience
+	if !a.wantsOut && !awaitsMirror && (mirrorClaims || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
 		a.wantsOut = true
 		m.link.hurry()
 	}
-	return m.await(activePatience)
+	return m.awaitMirror()
 }
 
 // seekMirror begins a stream to the other member, and enters a pairing when that has nearly all of it.
@@ -256,7 +261,7 @@ func (m *Member) enter(t terms) {
 	m.seat.terms = t
 	m.seat.save()
 	m.counts.pairings++
-	m.active.yieldedAt, m.panel.heardAt, m.panel.askAt = 0, m.now, m.now
+	m.active.yieldedAt, m.panel.wholeAt, m.panel.askAt = 0, m.now, m.now
 	m.active.stream.add(pairingItem, func(b []byte) []byte { return wire.Append(b, &t) })
 }
 
@@ -271,7 +276,7 @@ func (m *Member) sendStream(s *status) (next mono.Time) {
 		n := uint64(m.link.send(m.now, m.topology, s, stream.buffer[stream.sent-stream.base:limit-stream.base]))
 		stream.sent, m.counts.streamBytes = stream.sent+n, m.counts.streamBytes+n
 	}
-	if s.position = stream.sent; stream.acked < stream.sent && m.silent < MirrorPatience {
+	if s.position = stream.sent; stream.acked < stream.sent && m.silent < MirrorPatience || s.missesCore {
 		every = probeEvery
 	}
 	return m.link.beat(m.now, m.topology, s, every)

@@ -43,7 +43,7 @@ func (w *lastWord) code(c *wire.Codec) {
 // hasStalledSinceAnswer reports whether a pause explains why a member's mirror has stopped hearing it. If not, a cut does, and N3 may
 // have lost the piece too. Such a member has no last word.
 func (m *Member) hasStalledSinceAnswer() bool {
-	return m.stalls[starvedStalls-1] > m.active.freshUntil.Add(-freshFor)
+	return m.machine.stalls[stallsKept-1] > m.active.freshUntil.Add(-freshFor)
 }
 
 // lastWord is of a Member that is Over, and will send no more.

@@ -45,11 +45,15 @@ type status struct {
 	stream   uint64
 	position uint64 // of this datagram's bytes in the stream. From a mirror, how far it has them all.
 
+	// From level 7.
+	health health
+	age    time.Duration // see witness.Rank
+
 	// From a member that serves.
 	left             uint64 // the last turn whose packets have gone
 	leaving          progress
 	wantsOut, yields bool
-	missesCore       bool // no witness has answered it for missedAfter
+	missesCore       bool // no witness's answers have come whole for missedAfter
 	// From a mirror: the last datagram lay beyond its position.
 	missing bool
 	// From one that stands by, until it has a pairing again.
@@ -76,8 +80,12 @@ func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.left)
 	wire.Int(c, &s.leaving.turn)
 	wire.Int(c, &s.leaving.bytes)
-	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missesCore, &s.missing)
+	c.Flags(&s.claims, &s.wantsOut, &s.yields, &s.missesCore, &s.missing, &s.health.known)
 	s.deposed.code(c)
+	if s.health.known {
+		s.health.code(c)
+		wire.Int(c, &s.age)
+	}
 }
 
 // link is a member's end of the datagrams between the two.
@@ -128,7 +136,8 @@ func (l *link) hurry() { l.sentAt = 0 }
 // beat sends a status if none has gone for so long, and returns when the next is due.
 func (l *link) beat(now mono.Time, t *federation.Topology, s *status, every time.Duration) mono.Time {
 	if l.caller != 0 {
-		l.seal(t, &status{to: l.caller, at: now, echo: l.callerAt, format: s.format, release: s.release, role: s.role, tenure: s.tenure, pairing: s.pairing}, nil)
+		l.seal(t, &status{to: l.caller, at: now, echo: l.callerAt, format: s.format, release: s.release, role: s.role, tenure: s.tenure, pairing: s.pairing,
+			health: s.health, age: s.age}, nil)
 		l.caller = 0
 	}
 	if l.sentAt == 0 || now >= l.sentAt.Add(every) {

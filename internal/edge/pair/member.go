@@ -14,6 +14,8 @@
 //	mirror.go   the stream's other end
 //	lastpiece.go what a deposed member tells its successor
 //	panel.go    asking the witnesses
+//	rounds.go   what the gaps in their answers say of a link
+//	health.go   which member is the sounder
 //
 // A Member is a pure state machine for one goroutine, which need not be the loop's.
 package pair
@@ -38,9 +40,6 @@ const (
 	beatEvery = 10 * time.Millisecond
 	// MirrorPatience is how long a mirror hears nothing before it claims the pairing.
 	MirrorPatience = 50 * time.Millisecond
-	// A mirror that has itself stalled for activePatience, starvedStalls times in starvedFor, waits starvedPatience. It would be no
-	// better than a member that may only have stalled too, and the two would keep taking over from each other.
-	starvedStalls, starvedFor, starvedPatience = 3, 3 * time.Second, 3 * MirrorPatience
 	// activePatience is how long the active member waits for its mirror. It is shorter, since calls hear the wait, and since going on
 	// alone costs nothing if the mirror was only late.
 	activePatience = 30 * time.Millisecond
@@ -90,26 +89,29 @@ type Config struct {
 type Member struct {
 	self     session.NodeID
 	topology *federation.Topology
+	address  string // at which its process began
 	random   *rand.Rand
 	store    *records.Store
 	now      mono.Time
 	zero     time.Time // the date at which now was zero
 
-	seat     seat
-	resuming bool
-	over     string                   // why, if it is
-	silent   time.Duration            // for how long it has run without hearing what it needs of the other
-	stalls   [starvedStalls]mono.Time // when the last few of this process ended, oldest first
-	claims   bool
-	stuck    time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
-	lost     bool          // they have refused it, while it serves: see lose
-	awaited  time.Duration // for how long they have not heard the other member, while this one has had no records
+	seat      seat
+	resuming  bool
+	over      string        // why, if it is
+	silent    time.Duration // for how long it has run without hearing what it needs of the other
+	began     mono.Time     // see beginningOf
+	dismissed bool
+	claims    bool
+	stuck     time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
+	lost      bool          // they have refused it, while it serves: see lose
+	awaited   time.Duration // for how long they have not heard the other member, while this one has had no records
 
-	link   link
-	panel  panel
-	active active
-	mirror mirror
-	counts counts
+	machine machine
+	link    link
+	panel   panel
+	active  active
+	mirror  mirror
+	counts  counts
 
 	deposed   lastWord // of this process's last life
 	lastPiece lastPiece
@@ -128,9 +130,9 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
-	m.active.postedAt = now
-	if cfg.Last != nil {
-		m.stalls, m.deposed, m.awaited = cfg.Last.stalls, cfg.Last.lastWord(), cfg.Last.awaited
+	m.active.postedAt, m.active.notSlowAt, m.began, m.address = now, now, beginningOf(cfg.Records), cfg.Topology.Node(cfg.Self).Reached()
+	if last := cfg.Last; last != nil {
+		m.machine, m.address, m.deposed, m.awaited = last.machine, last.address, last.lastWord(), last.awaited
 	}
 	return m, nil
 }
@@ -177,10 +179,17 @@ func (m *Member) Partner() Partner {
 // Over returns why this Member may do no more, or nothing. Its loop must stop, and send nothing that is left.
 func (m *Member) Over() string { return m.over }
 
+// Dismissed reports whether it is Over since the federation file has moved or retired it. Its process must then end.
+func (m *Member) Dismissed() bool { return m.dismissed }
+
 // Trouble returns what the operator has to mend, if anything, for the edge to have a mirror.
 func (m *Member) Trouble() string {
 	partner := m.topology.NodeName(m.self.Shard().Node(1 - m.self.Replica()))
 	switch heard := m.link.hears(m.now); {
+	case !m.seat.serves && m.machine.lame != "":
+		return m.machine.lame
+	case m.seat.serves && heard && m.link.partner.health.lame != "":
+		return partner + " could not serve: " + m.link.partner.health.lame
 	case m.Role() == Active || m.Role() == Mirror:
 		return ""
 	case !heard && m.link.forgedLately(m.now):
@@ -225,8 +234,8 @@ func (m *Member) Receive(now mono.Time, d udp.Datagram) {
 func (m *Member) advance(now mono.Time) {
 	ran := min(now.Sub(m.now), beatEvery+beatEvery/2)
 	if now.Sub(m.now) > beatEvery+activePatience {
-		copy(m.stalls[:], m.stalls[1:])
-		m.stalls[starvedStalls-1] = now
+		copy(m.machine.stalls[:], m.machine.stalls[1:])
+		m.machine.stalls[stallsKept-1] = now
 	}
 	m.now, m.silent = now, m.silent+ran
 	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
@@ -256,7 +265,7 @@ func (m *Member) hearPartner(d udp.Datagram) {
 	switch p := &m.link.partner; {
 	case !m.seat.serves:
 		m.hearAsMirror(p, data, m.now.Add(-d.Waited))
-	case p.role == Alone && m.outranks(p.tenure):
+	case p.role == Alone && m.isOutranked(witness.Rank{Tenure: p.tenure, Age: p.age}):
 		m.stepDown("the other member has taken over")
 	case m.seat.terms.id != 0 && p.released == m.seat.terms.id:
 		m.goOnAlone()
@@ -267,9 +276,18 @@ func (m *Member) hearPartner(d udp.Datagram) {
 	}
 }
 
-// outranks reports whether this member must give way to one that serves alone under that tenure.
-func (m *Member) outranks(other witness.Tenure) bool {
-	return other > m.seat.tenure || other == m.seat.tenure && m.self.Replica() == 1
+// isOutranked reports whether this member must give way to one that serves alone.
+func (m *Member) isOutranked(by witness.Rank) bool {
+	order := by.Compare(m.rank())
+	return order > 0 || order == 0 && m.self.Replica() == 1
+}
+
+func (m *Member) rank() witness.Rank {
+	r := witness.Rank{Tenure: m.seat.tenure}
+	if m.seat.serves && m.began != mono.Never && m.topology.AtLevel(level.V7) {
+		r.Age = max(m.now.Sub(m.began), 1)
+	}
+	return r
 }
 
 // Flush does what is due, sends what has gathered, and returns when to call it again. Call it also after any other input.
@@ -283,11 +301,13 @@ func (m *Member) Flush(now mono.Time) (next mono.Time) {
 	case Resuming:
 		m.claim()
 	case Active:
+		m.compare()
 		next = m.watchMirror()
 	case Alone:
+		m.compare()
 		m.seekMirror()
 	case Mirror:
-		next = m.watchActive()
+		next = m.await(m.patience())
 	case Empty, Copying:
 	}
 	if m.claims && m.stuck >= GiveUpAfter {
@@ -303,12 +323,18 @@ func (m *Member) speak() (next mono.Time) {
 		format: records.Format, release: level.Release{Level: level.Newest}, role: m.role(), tenure: m.seat.tenure, pairing: m.seat.terms.id, released: m.seat.released,
 		claims: m.claims, hears: m.panel.heard(m.now),
 	}
+	if m.topology.AtLevel(level.V7) {
+		s.health, s.age = m.health(), m.rank().Age
+	}
 	if !m.seat.serves {
 		s.claims = m.claims || m.mirror.spurns && s.pairing != 0
 		if s.pairing == 0 {
 			s.deposed = m.deposed
 		}
 		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
+		if m.mirror.missedAt != 0 { // the link between them may be losing most beats
+			return m.link.beat(m.now, m.topology, &s, probeEvery)
+		}
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}
 	s.left, s.leaving, s.yields = m.active.left, m.active.leaving, m.yields()
@@ -343,6 +369,7 @@ func (m *Member) win() {
 	if !m.seat.serves {
 		m.counts.takeovers++
 		m.seat.tenure++
+		m.began = beginningOf(m.store)
 		m.doubtLastPiece()
 	}
 	m.goOnAlone()
@@ -366,10 +393,14 @@ func (m *Member) giveUp() {
 }
 
 // begin starts an edge that knows no UE. It shares no key and no count with any that the other member may still have.
-// It must outrank that, and the witnesses may have restarted since they heard of it, so its tenure is at least the date.
+// It must outrank that. Below level 7 only tenures are compared, and the witnesses may have forgotten the other's, so its own is at least the date.
 func (m *Member) begin(highest witness.Tenure) {
 	m.store.Clear()
+	if m.topology.AtLevel(level.V7) {
+		noteBeginning(m.store, m.now)
+	}
 	noteOrigin(m.store)
+	m.began = beginningOf(m.store)
 	date := witness.Tenure(max(m.zero.Add(m.now.Sub(0)).UnixMilli(), 0))
 	m.seat.tenure, m.seat.released = max(highest, m.seat.tenure, m.link.partner.tenure, date)+1, 0
 	m.goOnAlone()
@@ -379,8 +410,11 @@ func (m *Member) goOnAlone() {
 	if m.role() == Active && m.claims {
 		m.active.pairAt = m.now.Add(pairAgainAfter)
 	}
+	if !m.seat.serves || m.resuming {
+		m.active.notSlowAt = m.now
+	}
 	m.seat.serves, m.resuming, m.mirror, m.awaited = true, false, mirror{}, 0
-	m.active.wantsOut, m.active.postedAt = false, m.now
+	m.active.wantsOut, m.active.givesWay, m.active.stopped, m.active.postedAt = false, "", false, m.now
 	m.leavePairing()
 }
 
@@ -388,7 +422,15 @@ func (m *Member) leavePairing() {
 	m.seat.terms, m.claims, m.lost, m.mirror.missedAt = terms{}, false, false, 0
 	m.seat.save()
 	m.link.hurry()
-	m.panel.askAt = m.now
+	m.panel.askAt, m.panel.suspectsAt = m.now, 0
+}
+
+// dismiss keeps the records of a member that stands by, since it may be started again on this machine.
+func (m *Member) dismiss() {
+	const why = "the federation file has moved or retired this node"
+	if m.dismissed, m.over = true, why; m.seat.serves {
+		m.stepDown(why)
+	}
 }
 
 func (m *Member) stepDown(why string) {

@@ -7,7 +7,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
-	"baton/internal/network/witness"
 )
 
 // clockSpan is how long a reading of the other's clock is used. Two oscillators part by under a tenth of a millisecond in it.
@@ -79,23 +78,6 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 func (m *Member) isStranded(p *status) bool {
 	unheard, coreless := m.now.Sub(p.echo), m.aloneHearsCore(p)
 	return unheard > MirrorPatience || p.claims && unheard > 2*beatEvery || coreless
-}
-
-// aloneHearsCore reports whether the active member has run, and heard no witness, for some time since most of them answered this one.
-func (m *Member) aloneHearsCore(p *status) bool {
-	r := &m.mirror
-	switch {
-	case !p.missesCore:
-		r.missedAt = 0
-		return false
-	case r.missedAt == 0:
-		r.missedAt, r.provenAt, m.panel.askAt = m.now, 0, m.now
-	case m.now.Sub(m.panel.heardAt) >= missedAfter: // they may have answered it once, between two stalls
-		r.missedAt, r.provenAt = max(r.missedAt, m.panel.heardAt), 0
-	case r.provenAt == 0 && m.panel.most(m.now, m.witnesses(), func(a *witness.Answer) bool { return a.At >= r.missedAt }):
-		r.provenAt = m.now
-	}
-	return r.provenAt != 0 && p.echo.Sub(r.provenAt) >= provenAfter
 }
 
 func (m *Member) applyItems(p *status) {
@@ -183,13 +165,6 @@ func (m *Member) trimDoubt(gone progress) {
 		m.store.Commit()
 		r.trimmed = gone
 	}
-}
-
-func (m *Member) watchActive() (next mono.Time) {
-	if m.stalls[0] != 0 && m.now.Sub(m.stalls[0]) < starvedFor {
-		return m.await(starvedPatience)
-	}
-	return m.await(MirrorPatience)
 }
 
 // release gives up a pairing for good, so that the active member needs no witness to leave it.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/witness"
 )
@@ -18,23 +19,27 @@ const (
 	askEvery = 200 * time.Millisecond
 	// awayAfter is how long a witness may give no answer.
 	awayAfter = 3*askEvery + askEvery/2
-	// The active member asks every watchEvery, since its calls are silent if it has lost its core. After missedAfter with no answer
+	// The active member asks every watchEvery, since its calls are silent if it has lost its core. After missedAfter with no run of answers
 	// it says so, and both members ask as often as they may. If only the mirror is answered for provenAfter, that takes over.
-	watchEvery, missedAfter, provenAfter = 20 * time.Millisecond, 45 * time.Millisecond, 15 * time.Millisecond
+	watchEvery, missedAfter, provenAfter = 20 * time.Millisecond, 45 * time.Millisecond, (wholeRun + 2) * leastRepeat
+	// It also asks that often once its mirror has been silent for suspectAfter, so that it knows its link by the end of its patience.
+	suspectAfter = activePatience - (wholeRun-1)*leastRepeat
 	// A member that waits for the witnesses asks again after an eighth of its wait, within these bounds.
 	leastRepeat, mostRepeat = 5 * time.Millisecond, 50 * time.Millisecond
 )
 
 // panel is a member's end of the witnesses' protocol.
 type panel struct {
-	keys      witness.Keys
-	out       udp.Sender
-	answers   [federation.MaxReplicas]witness.Answer // the latest of each
-	verdicts  [federation.MaxReplicas]witness.Verdict
-	claimedAt mono.Time
-	heardAt   mono.Time // when the latest answer came
-	askAt     mono.Time
-	reviewAt  mono.Time
+	keys       witness.Keys
+	out        udp.Sender
+	answers    [federation.MaxReplicas]witness.Answer // the latest of each
+	verdicts   [federation.MaxReplicas]witness.Verdict
+	claimedAt  mono.Time
+	rounds     rounds
+	wholeAt    mono.Time // when the latest answer came that ended a run
+	suspectsAt mono.Time // since when the active member has missed its mirror, or zero
+	askAt      mono.Time
+	reviewAt   mono.Time
 }
 
 // witnesses returns the shard that they are, and how many.
@@ -75,7 +80,7 @@ func (p *panel) hearsMajority(now mono.Time, nodes int) bool {
 }
 
 func (p *panel) beginClaim(now mono.Time) {
-	p.verdicts, p.claimedAt, p.askAt = [federation.MaxReplicas]witness.Verdict{}, now, now
+	p.verdicts, p.claimedAt, p.askAt = [federation.MaxReplicas]witness.Verdict{}, cmp.Or(p.suspectsAt, now), now
 }
 
 // begins reports whether the member has no records, and knows of none at the other.
@@ -90,7 +95,7 @@ func (m *Member) hasLeave() bool {
 
 // mayBegin has a member wait for one that it does not hear, since that may only have stalled with every UE's records.
 func (m *Member) mayBegin() bool {
-	return m.hasLeave() && (m.link.hears(m.now) || m.topology.Partner(m.self) == 0 || m.awaited >= GiveUpAfter-witness.Quiet)
+	return m.hasLeave() && (m.link.hears(m.now) || m.topology.Partner(m.self) == 0 || m.awaited >= GiveUpAfter-witness.Quiet && m.machine.lame == "")
 }
 
 func (m *Member) askWitnesses() (next mono.Time) {
@@ -98,6 +103,7 @@ func (m *Member) askWitnesses() (next mono.Time) {
 	if m.now < p.askAt {
 		return p.askAt
 	}
+	p.rounds.begin(m.now)
 	for r := range m.witnesses() {
 		m.ask(m.shard().Node(r))
 	}
@@ -106,9 +112,9 @@ func (m *Member) askWitnesses() (next mono.Time) {
 		p.askAt = m.now.Add(min(max(m.now.Sub(p.claimedAt)/8, leastRepeat), mostRepeat))
 	case m.begins():
 		p.askAt = m.now.Add(mostRepeat)
-	case m.missesCore() || m.mirror.missedAt != 0:
+	case m.missesCore() || m.mirror.missedAt != 0 || p.suspectsAt != 0:
 		p.askAt = m.now.Add(leastRepeat)
-	case m.role() == Active:
+	case m.role() == Active, m.role() == Mirror && !p.hasSoundLink(m.now, m.witnesses(), 0):
 		p.askAt = m.now.Add(watchEvery)
 	default:
 		p.askAt = m.now.Add(askEvery)
@@ -116,12 +122,11 @@ func (m *Member) askWitnesses() (next mono.Time) {
 	return p.askAt
 }
 
-func (m *Member) missesCore() bool {
-	return m.role() == Active && m.now.Sub(m.panel.heardAt) >= missedAfter
-}
-
 func (m *Member) ask(node session.NodeID) {
-	q := witness.Question{Life: m.link.own.id, At: m.now, Tenure: m.seat.tenure, Alone: m.role() == Alone, Begins: m.begins()}
+	q := witness.Question{Life: m.link.own.id, At: m.now, Rank: m.rank(), Alone: m.role() == Alone, Begins: m.begins()}
+	if m.topology.AtLevel(level.V7) {
+		q.Address, q.Revision, q.Serves = m.address, m.topology.Revision, m.role().Serves()
+	}
 	for _, v := range m.seat.terms.witnesses {
 		if m.claims && v.node == node && !m.mayBeDeafTo(node) {
 			q.Claim, q.Mark = m.seat.terms.id, v.mark
@@ -145,7 +150,15 @@ func (m *Member) hearWitness(datagram []byte) {
 	if !read || a.Life != m.link.own.id {
 		return
 	}
-	p.heardAt = m.now
+	if a.LeftBehind {
+		if a.Superseded || !m.seat.serves {
+			m.dismiss()
+		}
+		return
+	}
+	if p.rounds.note(from.Replica(), a.At, p.answers[from.Replica()].At == 0); p.rounds.isWhole(from.Replica(), a.At) {
+		p.wholeAt = m.now
+	}
 	if m.claims && m.mayBeDeafTo(from) && a.At >= p.claimedAt {
 		p.askAt = m.now
 	}
@@ -153,7 +166,7 @@ func (m *Member) hearWitness(datagram []byte) {
 		p.answers[from.Replica()] = a
 	}
 	switch {
-	case m.seat.serves && a.Rival != 0 && a.Tenure == m.seat.tenure && m.outranks(a.Rival):
+	case m.seat.serves && a.Rival.Tenure != 0 && a.Tenure == m.seat.tenure && m.isOutranked(a.Rival):
 		m.stepDown("a witness says that the other member has taken over")
 	case m.claims && a.Claim == m.seat.terms.id && a.Verdict != witness.Undecided:
 		p.verdicts[from.Replica()] = a.Verdict

@@ -1,6 +1,9 @@
 package pair
 
 import (
+	"encoding/binary"
+
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
 	"baton/internal/model/session"
@@ -69,6 +72,21 @@ func (s *seat) open(m records.Memory, store *records.Store) {
 func (s *seat) save() {
 	s.memory.Put(records.Origin, 0, wire.Append(nil, s))
 	s.memory.Commit()
+}
+
+// beganID is that of the Origin record which says when the records began empty. From level 7.
+const beganID = 1
+
+func noteBeginning(store *records.Store, now mono.Time) {
+	store.Put(records.Origin, beganID, binary.AppendVarint(nil, int64(store.Clock().Keep(now))))
+}
+
+// beginningOf returns that time, which may be before this machine's zero, or else mono.Never.
+func beginningOf(store *records.Store) mono.Time {
+	if at, n := binary.Varint(store.Get(records.Origin, beganID)); n > 0 {
+		return mono.Time(at - int64(store.Clock()))
+	}
+	return mono.Never
 }
 
 func noteOrigin(store *records.Store) {

@@ -29,6 +29,8 @@ type toy struct {
 	now    mono.Time
 	agenda []event
 
+	firstChanges int
+
 	loops    map[*pairtest.Machine]*loop
 	lineages []*lineage
 	sentAt   mono.Time
@@ -61,8 +63,11 @@ type state struct {
 	World                  mono.Time
 }
 
-func newToy(t *testing.T, seed uint64) *toy {
-	y := &toy{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: mono.Time(time.Second), loops: map[*pairtest.Machine]*loop{}}
+// newToy has so many records that a copy takes some turns.
+func newToy(t *testing.T, seed uint64) *toy { return newToyOf(t, seed, 2*ms, 4000) }
+
+func newToyOf(t *testing.T, seed uint64, turnEvery time.Duration, firstChanges int) *toy {
+	y := &toy{T: t, firstChanges: firstChanges, random: rand.New(rand.NewPCG(seed, 0)), now: mono.Time(time.Second), loops: map[*pairtest.Machine]*loop{}}
 	y.Pair = pairtest.New(y, seed, [2]time.Duration{time.Hour, 77 * time.Second}, y, t.Fatalf)
 	if *steps {
 		y.Pair.Log = t.Logf
@@ -74,7 +79,7 @@ func newToy(t *testing.T, seed uint64) *toy {
 				y.turn(l)
 			}
 		}
-		y.After(2*ms, turns)
+		y.After(turnEvery, turns)
 	}
 	turns()
 	return y
@@ -131,7 +136,7 @@ func (y *toy) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	y.loops[m] = l
 	if _, err := binary.Decode(m.Store.Get(head, 0), binary.LittleEndian, &l.state); err != nil {
 		l.Lineage, y.lineages = uint64(len(y.lineages)), append(y.lineages, &lineage{sent: map[uint64]uint64{}, leftAt: map[uint64]mono.Time{}})
-		for range 4000 { // so that a copy takes some turns
+		for range y.firstChanges {
 			y.change(l)
 		}
 		y.keep(l)

@@ -66,6 +66,10 @@ func mac(key, text []byte) []byte {
 
 // Send sends a message to a node's own address. A nil one only shows the sender's certificate.
 func (k *Keys) Send(out udp.Sender, t *federation.Topology, to session.NodeID, m wire.Coder) {
+	out.Send(t.Node(to).Address, k.seal(to, m))
+}
+
+func (k *Keys) seal(to session.NodeID, m wire.Coder) []byte {
 	e := envelope{from: k.Self, to: to, certificate: k.Credentials.Certificate.Raw}
 	if m != nil {
 		e.body = wire.Append(nil, m)
@@ -75,7 +79,7 @@ func (k *Keys) Send(out udp.Sender, t *federation.Topology, to session.NodeID, m
 		inner = mac(p.key, datagram)
 	}
 	datagram = append(datagram, inner...)
-	out.Send(t.Node(to).Address, append(datagram, mac(k.Credentials.MemberKey[:], datagram)...))
+	return append(datagram, mac(k.Credentials.MemberKey[:], datagram)...)
 }
 
 // Open returns the sender of a datagram, or zero if it is not from a node for which expects is true. It reads m only if that is surely

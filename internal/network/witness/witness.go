@@ -15,9 +15,15 @@ const remembered = 8
 
 // Witness is a node's side. It is a pure state machine for one goroutine.
 type Witness struct {
-	keys  Keys
+	kept
+	keys   Keys
+	out    udp.Sender
+	open   func() Memory
+	memory Memory // or nil
+}
+
+type kept struct {
 	life  uint64
-	out   udp.Sender
 	edges map[session.NodeID]*edge
 }
 
@@ -40,26 +46,48 @@ type decision struct {
 }
 
 // New returns the Witness of the node that has the credentials. No other process of that node may have had its life.
-func New(credentials *pki.Credentials, life uint64, out udp.Sender) *Witness {
-	return &Witness{keys: Keys{Self: credentials.Node, Credentials: credentials}, life: life, out: out, edges: map[session.NodeID]*edge{}}
+// open is called when it is first asked. It may be nil, or return nil.
+func New(credentials *pki.Credentials, life uint64, out udp.Sender, open func() Memory) *Witness {
+	return &Witness{keys: Keys{Self: credentials.Node, Credentials: credentials}, kept: kept{life: life}, out: out, open: open}
 }
 
 // Receive answers a datagram, if it is from a member of a pair in front of the node's shard.
-func (w *Witness) Receive(now mono.Time, t *federation.Topology, datagram []byte) {
+func (w *Witness) Receive(now mono.Time, t *federation.Topology, d udp.Datagram) {
 	var a Answer
-	from, read := w.keys.Open(now, t, datagram, func(n session.NodeID) bool {
-		return t.IsMember(n) && t.CoreOfEdge(t.Identity(n)).Shard(0) == w.keys.Self.Shard()
+	from, read := w.keys.Open(now, t, d.Data, func(n session.NodeID) bool {
+		return t.EdgeOf(t.Identity(n)) != nil && t.CoreOfEdge(t.Identity(n)).Shard(0) == w.keys.Self.Shard()
 	}, &a.Question)
 	switch {
-	case read:
-		if w.edges[t.Identity(from)] == nil {
-			w.edges[t.Identity(from)] = new(edge)
+	case from == 0:
+	case !read:
+		if w.keys.Send(w.out, t, from, nil); d.From != t.Node(from).Address {
+			w.out.Send(d.From, w.keys.seal(from, nil))
 		}
-		w.answer(now, w.edges[t.Identity(from)], from.Replica(), &a)
+	case isInPlace(t, from, &a.Question):
+		w.answer(now, w.edgeOf(t.Identity(from)), from.Replica(), &a)
 		w.keys.Send(w.out, t, from, &a)
-	case from != 0:
-		w.keys.Send(w.out, t, from, nil)
+	case a.Address != "":
+		a.LeftBehind = true
+		for r, m := range w.edgeOf(t.Identity(from)).members {
+			a.Superseded = a.Superseded || m.last.Serves && now.Sub(m.heardAt) < Quiet && isInPlace(t, from.Shard().Node(r), &m.last)
+		}
+		w.out.Send(d.From, w.keys.seal(from, &a))
 	}
+}
+
+// isInPlace reports whether a question is from the process that the file means by a member's name. The asker's file may be the later one.
+func isInPlace(t *federation.Topology, from session.NodeID, q *Question) bool {
+	return t.IsMember(from) && (q.Address == "" || q.Revision > t.Revision || q.Address == t.Node(from).Reached())
+}
+
+func (w *Witness) edgeOf(id session.NodeID) *edge {
+	if w.recall(); w.edges == nil {
+		w.edges = map[session.NodeID]*edge{}
+	}
+	if w.edges[id] == nil {
+		w.edges[id] = new(edge)
+	}
+	return w.edges[id]
 }
 
 func (w *Witness) answer(now mono.Time, e *edge, asker int, a *Answer) {
@@ -69,7 +97,10 @@ func (w *Witness) answer(now mono.Time, e *edge, asker int, a *Answer) {
 	}
 	m.last, m.heardAt, e.highest = a.Question, now, max(e.highest, a.Tenure)
 	if a.Claim != 0 && a.Mark.Life == w.life {
-		a.Verdict = e.decide(asker, &a.Question)
+		before := e.decisions
+		if a.Verdict = e.decide(asker, &a.Question); e.decisions != before {
+			w.keep()
+		}
 	}
 	lately := func(at mono.Time) bool { return at != 0 && now.Sub(at) < Quiet }
 	otherIsAway := !lately(other.heardAt) && !lately(m.heardSince)
@@ -78,7 +109,9 @@ func (w *Witness) answer(now mono.Time, e *edge, asker int, a *Answer) {
 		m.leaveAt = now
 	}
 	if other.last.Alone && lately(other.heardAt) {
-		a.Rival = other.last.Tenure
+		if a.Rival = other.last.Rank; a.Rival.Age != 0 {
+			a.Rival.Age += now.Sub(other.heardAt)
+		}
 	}
 	a.Present, a.Highest = Mark{w.life, e.decisions}, e.highest
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -15,9 +16,12 @@ import (
 )
 
 // last is a udp.Sender that keeps one datagram.
-type last struct{ datagram []byte }
+type last struct {
+	to       netip.AddrPort
+	datagram []byte
+}
 
-func (l *last) Send(_ netip.AddrPort, data []byte) { l.datagram = slices.Clone(data) }
+func (l *last) Send(to netip.AddrPort, data []byte) { *l = last{to, slices.Clone(data)} }
 
 // bench is the witness of a plane, which has a pair. Another plane has one too.
 type bench struct {
@@ -28,6 +32,7 @@ type bench struct {
 	witness        *Witness
 	answers        last
 	now            mono.Time
+	from           netip.AddrPort // of the questions
 }
 
 func newBench(t *testing.T) *bench {
@@ -42,7 +47,7 @@ func newBench(t *testing.T) *bench {
 	if b.authority, err = pki.NewAuthority(rand.NewChaCha8([32]byte{})); err != nil {
 		t.Fatal(err)
 	}
-	b.witness = New(b.issue(federationtest.Plane), 7, &b.answers)
+	b.witness = New(b.issue(federationtest.Plane), 7, &b.answers, nil)
 	return b
 }
 
@@ -60,7 +65,7 @@ func (b *bench) ask(k *Keys, q Question) (a *Answer) {
 		var question last
 		b.now, b.answers.datagram, a = b.now.Add(verifyEvery), nil, new(Answer)
 		k.Send(&question, b.topology, federationtest.Plane, &q)
-		b.witness.Receive(b.now, b.topology, question.datagram)
+		b.witness.Receive(b.now, b.topology, udp.Datagram{From: b.from, Data: question.datagram})
 		if _, read := k.Open(b.now, b.topology, b.answers.datagram, func(session.NodeID) bool { return true }, a); read {
 			return a
 		}
@@ -119,6 +124,67 @@ func TestOnlyAMemberInServiceIsAnswered(t *testing.T) {
 	b.topology = b.topology.WithRevoked([]federation.Credential{{Node: b.topology.NodeName(b.edge), Serial: 1, Revoked: true}})
 	if b.ask(member, Question{}) != nil {
 		t.Error("it is heard once it is revoked")
+	}
+}
+
+// Bug 4036.
+func TestAProcessThatTheFileHasLeftBehindIsToldSoWhereItIs(t *testing.T) {
+	for name, change := range map[string]func(*federation.Node){
+		"moved":   func(n *federation.Node) { n.Address = netip.AddrPortFrom(n.Address.Addr(), 9) },
+		"retired": func(n *federation.Node) { n.Retire = true },
+	} {
+		b := newBench(t)
+		first, second := b.members()
+		serving := func(k *Keys) Question {
+			return Question{Alone: true, Serves: true, Rank: Rank{Tenure: 5}, Address: b.topology.Node(k.Self).Reached(), Revision: b.topology.Revision}
+		}
+		old := serving(second)
+		if b.from = b.topology.Node(second.Self).Address; b.ask(second, old).LeftBehind {
+			t.Fatal("it is left behind in its place")
+		}
+		file := b.topology.Clone()
+		file.Revision++
+		change(&file.Cores[b.edge.Core()-1].Shards[0].Nodes[1])
+		var err error
+		if b.topology, err = federation.New(file); err != nil {
+			t.Fatal(err)
+		}
+		old.Claim, old.Mark = 1, Mark{Life: 7}
+		if a := b.ask(second, old); a == nil || !a.LeftBehind || a.Superseded || a.Verdict != Undecided || b.answers.to != b.from {
+			t.Errorf("%s, with no successor, it is told %+v at %v", name, a, b.answers.to)
+		}
+		b.ask(first, serving(first))
+		if a := b.ask(&Keys{Self: second.Self, Credentials: second.Credentials}, old); a == nil || !a.Superseded || b.answers.to != b.from {
+			t.Errorf("%s, and started again beside a successor, it is told %+v at %v", name, a, b.answers.to)
+		}
+	}
+}
+
+// memory is a Memory of a fixed size.
+type memory []byte
+
+func (m memory) Bytes() []byte { return m }
+func (m memory) Grow() bool    { return false }
+
+// Bug 4132.
+func TestAWitnessHasItsLastProcesssDecisionsOrElseANewLife(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytes int
+		torn  bool
+		want  Verdict
+	}{"whole": {100, false, Lost}, "torn": {100, true, Undecided}, "with no room": {12, false, Undecided}} {
+		b, kept := newBench(t), make(memory, c.bytes)
+		credentials := b.issue(federationtest.Plane)
+		first, second := b.members()
+		b.witness = New(credentials, 7, &b.answers, func() Memory { return kept })
+		claim := Question{Claim: 1, Mark: b.ask(first, Question{}).Present}
+		if b.ask(second, claim); c.torn {
+			kept[bodyAt+3]++
+		}
+		b.witness = New(credentials, 8, &b.answers, func() Memory { return kept })
+		if got := b.ask(first, claim).Verdict; got != c.want {
+			t.Errorf("with a memory that is %s, the verdict is %v", name, got)
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
+	"baton/internal/network/witness"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
 	"baton/internal/replica"
@@ -74,6 +75,8 @@ type Config struct {
 	History   shard.History
 	// Spawn runs work that may wait for a disk. If it is nil, the control loop does that itself.
 	Spawn func(work func())
+	// WitnessMemory may be nil. See witness.New.
+	WitnessMemory func() witness.Memory
 }
 
 // Driver is one life of a node. Any goroutine may call its own methods.

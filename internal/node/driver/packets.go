@@ -108,7 +108,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	path := forward.Config{Self: self, Topology: t, Incarnation: random.Uint64() | 1, Radio: cfg.Socket, Mesh: links, Control: signals{l}, Describe: l.writeBeacon}
 	path.HomeKey = cfg.Credentials.HomeKey
 	_, _ = random.Read(path.CookieKey[:]) // ChaCha8 never fails
-	l.path, l.witness = forward.New(path), witness.New(cfg.Credentials, path.Incarnation, cfg.Socket)
+	l.path, l.witness = forward.New(path), witness.New(cfg.Credentials, path.Incarnation, cfg.Socket, cfg.WitnessMemory)
 	l.places.book = admission.NewBook(self, bookHost{l}, cfg.Flight)
 	l.path.Serving.SetBook(l.places.book)
 	return l, nil
@@ -260,7 +260,7 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration, toMesh
 			l.radios.Arrive(l.recorder, l.now, &d)
 			l.path.Radio(&d)
 		} else if witness.Is(d.Data) {
-			l.witness.Receive(l.now, l.path.Topology(), d.Data)
+			l.witness.Receive(l.now, l.path.Topology(), d)
 		} else {
 			l.waited = d.Waited
 			toMesh(l.mesh, l.now, d)

@@ -33,6 +33,11 @@ type Machine struct {
 	outbox         []Output // whose packets have not left
 	cuts, pauses   int
 	deaf, coreless int
+	lame           int
+	served         bool    // its last process
+	loss           float64 // of its own link, each way
+	dateError      time.Duration
+	sleptAt, dueAt mono.Time // by its own clock
 	due            mono.Time // by the World's clock
 
 	last *pair.Member // that has stepped down in this process, or nil
@@ -83,7 +88,36 @@ func (m *Machine) Counters(into map[string]uint64) { m.member.Counters(into) }
 // Hears reports whether datagrams reach a process there.
 func (m *Machine) Hears() bool { return m.process != nil && m.cuts == 0 }
 
-func (m *Machine) isWell() bool { return m.process != nil && m.cuts+m.pauses == 0 && !m.yields }
+func (m *Machine) isWell() bool {
+	return m.process != nil && m.cuts+m.pauses == 0 && !m.yields && !m.givesWay()
+}
+
+func (m *Machine) givesWay() bool {
+	in, _ := m.member.GivesWay()
+	return in != 0
+}
+
+// Member returns that of its process, or nil.
+func (m *Machine) Member() *pair.Member {
+	if m.process == nil {
+		return nil
+	}
+	return m.member
+}
+
+// Served reports whether its process serves, or its last one did and has left its records.
+func (m *Machine) Served() bool {
+	if m.process == nil {
+		return m.served
+	}
+	return m.member.Served()
+}
+
+// Trouble is its member's.
+func (m *Machine) Trouble() string { return m.member.Trouble() }
+
+// SetDate makes the date of its next process wrong by so much.
+func (m *Machine) SetDate(wrongBy time.Duration) { m.dateError = wrongBy }
 
 // Start starts a process, unless one runs.
 func (m *Machine) Start() {
@@ -96,14 +130,14 @@ func (m *Machine) Start() {
 	}
 	m.Store = pair.Open(&m.seat, &m.memory, m.lanes...)
 	member, err := pair.New(m.Now(), pair.Config{
-		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Date: time.Unix(0, int64(m.pair.world.Now())),
+		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Date: time.Unix(0, int64(m.pair.world.Now())).Add(m.dateError),
 		Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id}, Last: m.last,
 	})
 	check(err)
 	if !member.Served() {
 		m.outbox = nil
 	}
-	m.process = &process{member: member}
+	m.process, m.dueAt = &process{member: member}, 0
 	m.wake(0)
 }
 
@@ -112,6 +146,7 @@ func (m *Machine) Kill(startAfter time.Duration) {
 	m.pair.log("%v is killed, for %v", m, startAfter)
 	if m.process != nil {
 		m.setRunning(false)
+		m.served = m.member.Served()
 	}
 	m.process, m.last = nil, nil
 	m.pair.world.After(startAfter, m.Start)
@@ -121,7 +156,7 @@ func (m *Machine) Kill(startAfter time.Duration) {
 func (m *Machine) Die(startAfter time.Duration) {
 	m.Kill(startAfter)
 	m.pair.log("%v loses its memory", m)
-	m.memory, m.seat, m.lanes, m.outbox = nil, nil, nil, nil
+	m.memory, m.seat, m.lanes, m.outbox, m.served = nil, nil, nil, nil, false
 }
 
 // Pause stops it for a while. What comes for its own socket meanwhile waits.
@@ -150,6 +185,28 @@ func (m *Machine) Deafen(d time.Duration) {
 func (m *Machine) CutFromWitnesses(d time.Duration) {
 	m.pair.log("%v has no witness for %v", m, d)
 	m.pair.during(&m.coreless, d)
+}
+
+// Unplug takes the carrier of the gNBs' link away for a while.
+func (m *Machine) Unplug(d time.Duration) {
+	m.pair.log("%v has no carrier for %v", m, d)
+	m.pair.during(&m.lame, d)
+}
+
+// Lose has its link lose a share of the datagrams each way, for a while.
+func (m *Machine) Lose(share float64, d time.Duration) {
+	m.pair.log("%v loses %.0f%% for %v", m, 100*share, d)
+	m.loss = share
+	m.pair.world.After(d, func() { m.loss = 0 })
+}
+
+// Rob takes a share of its time, in pauses of 10 to 40 ms, while holds is true.
+func (m *Machine) Rob(share float64, holds func() bool) {
+	pause := 10*time.Millisecond + time.Duration(m.pair.random.Int64N(int64(30*time.Millisecond)))
+	if holds() {
+		m.Pause(pause)
+	}
+	m.pair.world.After(time.Duration(float64(pause)/share), func() { m.Rob(share, holds) })
 }
 
 // Yield stops its loop, and restarts the process once it has no mirror to wait for, as `baton restart` does.
@@ -210,6 +267,10 @@ func (m *Machine) step() {
 	if m.process == nil || m.pauses > 0 || len(m.posted) > 0 && !m.survives() {
 		return
 	}
+	m.member.Woke(m.Now(), m.sleptAt, m.dueAt)
+	if m.member.SetLame(""); m.lame > 0 {
+		m.member.SetLame("it has no carrier")
+	}
 	for _, a := range m.inbox {
 		a.Waited = m.Now().Sub(a.at)
 		m.member.Receive(m.Now(), a.Datagram)
@@ -218,6 +279,8 @@ func (m *Machine) step() {
 		m.member.Post(m.Now(), &m.posted[i])
 	}
 	m.inbox, m.posted = nil, nil
+	givesWayIn, _ := m.member.GivesWay()
+	m.member.Stopped(givesWayIn)
 	if m.yields && !m.yielded {
 		m.member.Yield()
 		m.yielded = true
@@ -239,6 +302,7 @@ func (m *Machine) step() {
 		return
 	}
 	m.wake(min(next.Sub(m.Now()), time.Second))
+	m.sleptAt, m.dueAt = m.Now(), next
 	if m.role.Serves() && !m.serves {
 		if !m.survives() {
 			return

@@ -13,6 +13,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/pair"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -65,8 +66,10 @@ type Pair struct {
 // node is a witness's machine.
 type node struct {
 	*witness.Witness
-	id   session.NodeID
-	cuts int
+	id           session.NodeID
+	cuts, pauses int
+	memory       records.Heap
+	inbox        []udp.Datagram
 }
 
 type federationOfPair struct {
@@ -135,11 +138,37 @@ func (p *Pair) Paired() (active, mirror *Machine) {
 	return nil, nil
 }
 
-// RestartWitness gives one a new process, which remembers nothing.
+// RebootWitness gives one a new process, which remembers nothing.
+func (p *Pair) RebootWitness(i int) {
+	p.log("witness %d loses its memory", i)
+	p.witnesses[i].memory = nil
+	p.RestartWitness(i)
+}
+
+// RestartWitness gives one a new process, with the last one's shared memory.
 func (p *Pair) RestartWitness(i int) {
 	n := &p.witnesses[i]
 	p.log("witness %d starts", i)
-	n.Witness = witness.New(shared().credentials[n.id], p.random.Uint64()|1, socket{p, n.id})
+	n.inbox = nil
+	n.Witness = witness.New(shared().credentials[n.id], p.random.Uint64()|1, socket{p, n.id}, func() witness.Memory { return &n.memory })
+}
+
+// PauseWitness stops one for a while. What comes for it meanwhile waits, while its socket has room.
+func (p *Pair) PauseWitness(i int, d time.Duration) {
+	p.log("witness %d is paused for %v", i, d)
+	p.during(&p.witnesses[i].pauses, d)
+	p.world.After(d, func() { p.stepWitness(i) })
+}
+
+func (p *Pair) stepWitness(i int, arrivals ...udp.Datagram) {
+	const room = 200
+	n := &p.witnesses[i]
+	if len(n.inbox) < room {
+		n.inbox = append(n.inbox, arrivals...)
+	}
+	for ; n.pauses == 0 && len(n.inbox) > 0; n.inbox = n.inbox[1:] {
+		n.Receive(p.world.Now(), shared().Topology, n.inbox[0])
+	}
 }
 
 // CutWitness has nobody reach one for a while.
@@ -169,7 +198,7 @@ func (s socket) Send(address netip.AddrPort, data []byte) {
 	t := shared()
 	nodes := t.Nodes()
 	to := nodes[slices.IndexFunc(nodes, func(n session.NodeID) bool { return t.Node(n).Address == address })]
-	if s.isCut(s.from) || s.split > 0 && to.Core() == s.from.Core() || s.chance() {
+	if s.isCut(s.from) || s.split > 0 && to.Core() == s.from.Core() || s.chance() || s.linkLoses(s.from) || s.linkLoses(to) {
 		return
 	}
 	for again := true; again; again = s.chance() {
@@ -183,7 +212,7 @@ func (s socket) Send(address netip.AddrPort, data []byte) {
 			case to.Core() == t.edge.Core():
 				s.Machines[to.Replica()].receive(d)
 			default:
-				s.witnesses[to.Replica()].Receive(s.world.Now(), t.Topology, d.Data)
+				s.stepWitness(to.Replica(), d)
 			}
 		})
 	}
@@ -196,6 +225,14 @@ func (s socket) loses(to session.NodeID) bool {
 	}
 	m := s.Machines[to.Replica()]
 	return m.deaf > 0 || m.coreless > 0 && s.from.Core() != to.Core()
+}
+
+func (p *Pair) linkLoses(n session.NodeID) bool {
+	if n.Core() != shared().edge.Core() {
+		return false
+	}
+	loss := p.Machines[n.Replica()].loss
+	return loss > 0 && p.random.Float64() < loss
 }
 
 func (p *Pair) chance() bool { return p.Loss > 0 && p.random.Float64() < p.Loss }
@@ -240,12 +277,12 @@ var Faults = []Fault{
 		active.Kill(p.moment())
 		mirror.Kill(p.moment())
 		for i := range Witnesses {
-			p.RestartWitness(i)
+			p.RebootWitness(i)
 		}
 	}},
-	{"a witness restarts", func(p *Pair, _, _ *Machine) { p.RestartWitness(p.random.IntN(Witnesses)) }},
-	{"a witness restarts as the active member's machine dies", func(p *Pair, active, _ *Machine) {
-		p.RestartWitness(p.random.IntN(Witnesses))
+	{"a witness reboots", func(p *Pair, _, _ *Machine) { p.RebootWitness(p.random.IntN(Witnesses)) }},
+	{"a witness reboots as the active member's machine dies", func(p *Pair, active, _ *Machine) {
+		p.RebootWitness(p.random.IntN(Witnesses))
 		active.Die(away)
 	}},
 	{"a witness is cut off with the mirror", func(p *Pair, _, mirror *Machine) {

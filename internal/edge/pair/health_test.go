@@ -1,0 +1,119 @@
+package pair_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/edge/pair"
+	"baton/internal/edge/pair/pairtest"
+)
+
+func always() bool { return true }
+
+// Bug 4035.
+func TestAMemberWithNoCarrierGivesWayAtOnce(t *testing.T) {
+	y := settledToy(t, 1)
+	for range 2 {
+		active, mirror := y.awaitPair(ms)
+		active.Unplug(3 * time.Second)
+		if y.run(20 * ms); !mirror.Role().Serves() {
+			t.Fatalf("the sound member is %v", mirror.Role())
+		}
+		y.run(4 * time.Second)
+	}
+	if y.requireUnharmed(10 * ms); y.lineages[0].successors != 2 || y.lineages[0].unbilled != 0 {
+		t.Errorf("%+v", y.lineages[0])
+	}
+}
+
+// Bug 4034.
+func TestAMirrorWithNoCarrierIsReportedAndTakesOverOnlyToSaveTheRecords(t *testing.T) {
+	y := settledToy(t, 1)
+	active, mirror := y.awaitPair(ms)
+	mirror.Unplug(time.Minute)
+	if y.run(20 * ms); !strings.Contains(active.Trouble(), "could not serve: it has no carrier") || mirror.Trouble() == "" {
+		t.Errorf("they say %q and %q", active.Trouble(), mirror.Trouble())
+	}
+	active.Pause(200 * ms)
+	y.run(time.Second)
+	active.Unplug(time.Second)
+	if y.run(2 * time.Second); y.lineages[0].successors != 0 {
+		t.Fatal("it has taken over")
+	}
+	active.Die(2 * time.Second)
+	if y.run(3 * time.Second); !active.Role().Serves() || len(y.lineages) != 1 {
+		t.Errorf("the sound member is %v, after %d beginnings", active.Role(), len(y.lineages))
+	}
+}
+
+// Bug 4035.
+func TestTheMirrorTakesOverFromALossyMemberWithinACallsPatience(t *testing.T) {
+	for seed := range *seeds {
+		y := newToyOf(t, seed, 2*ms, 50)
+		active, mirror := y.awaitPair(100 * ms)
+		y.run(400*ms + time.Duration(seed)*ms%(20*ms))
+		active.Lose(0.7, time.Hour)
+		if y.run(250 * ms); !mirror.Role().Serves() {
+			t.Errorf("seed %d: the lossy member is %v, and the sound one %v", seed, active.Role(), mirror.Role())
+		}
+	}
+}
+
+func TestALossyMirrorTakesNothingOver(t *testing.T) {
+	for _, ofActive := range []float64{0, 0.25} {
+		y := settledToy(t, 2)
+		active, mirror := y.awaitPair(ms)
+		active.Lose(ofActive, time.Hour)
+		mirror.Lose(0.25, time.Hour)
+		if y.run(10 * time.Second); y.lineages[0].successors != 0 {
+			t.Errorf("beside a member that loses %v, there were %d takeovers", ofActive, y.lineages[0].successors)
+		}
+	}
+}
+
+// Bug 4046.
+func TestASlowMemberGivesWayToASoundOneAndToNoOther(t *testing.T) {
+	for _, c := range []struct {
+		ofActive, ofMirror float64
+		takeovers          int
+	}{{0.7, 0, 1}, {0.35, 0.03, 1}, {0.3, 0.3, 0}, {0.7, 0.5, 0}, {0, 0.7, 0}} {
+		y := settledToy(t, 3)
+		active, mirror := y.awaitPair(ms)
+		for i, share := range []float64{c.ofActive, c.ofMirror} {
+			if share > 0 {
+				[]*pairtest.Machine{active, mirror}[i].Rob(share, always)
+			}
+		}
+		y.run(3 * time.Second)
+		soon := y.lineages[0].successors
+		if y.run(12 * time.Second); soon != c.takeovers || y.lineages[0].successors != soon {
+			t.Errorf("%+v: there were %d takeovers in 3 s, and %d in all", c, soon, y.lineages[0].successors)
+		}
+	}
+}
+
+func TestMembersThatAreSlowOnlyWhileTheyServeSoonStopTakingTurns(t *testing.T) {
+	y := settledToy(t, 3)
+	for _, m := range y.Machines {
+		m.Rob(0.6, func() bool { return m.Role().Serves() })
+	}
+	if y.run(time.Minute); y.lineages[0].successors != 4 {
+		t.Errorf("there were %d takeovers", y.lineages[0].successors)
+	}
+}
+
+// Bug 4130.
+func TestAMirrorThatStallsTakesOverFromASoundMemberAsSoonAsAnyOther(t *testing.T) {
+	y := settledToy(t, 3)
+	active, mirror := y.awaitPair(ms)
+	for range 3 {
+		mirror.Pause(60 * ms)
+		y.run(400 * ms)
+	}
+	y.awaitPair(ms)
+	active.Die(time.Second)
+	if y.run(pair.MirrorPatience + 10*ms); !mirror.Role().Serves() {
+		t.Errorf("the mirror is %v", mirror.Role())
+	}
+}
