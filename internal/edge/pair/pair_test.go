@@ -40,7 +40,7 @@ func TestAMemberThatLosesItsClaimGoesOnIfTheWinnerHasReleasedThePairing(t *testi
 	mirror.Deafen(65 * ms)
 	y.run(64 * ms)
 	mirror.CutFromWitnesses(100 * ms)
-	y.run(6*ms + 30*time.Microsecond)
+	y.run(6*ms + 230*time.Microsecond)
 	y.Split(100 * ms)
 	y.run(90 * ms)
 	if mirror.Role() != pair.Copying {
@@ -71,7 +71,7 @@ func TestAPairOutlivesEachFaultAtEachStepOfATurn(t *testing.T) {
 	}
 }
 
-// Fault 2792.
+// Fault 2792. Each is taken over once, as a member that has never stalled must be.
 func TestMembersThatBothKeepStallingDoNotTakeTurns(t *testing.T) {
 	y := settledToy(t, 3)
 	active, mirror := y.awaitPair(ms)
@@ -86,10 +86,10 @@ func TestMembersThatBothKeepStallingDoNotTakeTurns(t *testing.T) {
 		mirror.Pause(60 * ms)
 		y.run(100 * ms)
 	}
-	if n := y.lineages[0].successors; n != 0 {
+	if n := y.lineages[0].successors; n > 2 {
 		t.Fatalf("it has been taken over %d times", n)
 	}
-	y.awaitPair(time.Second)
+	active, mirror = y.awaitPair(time.Second)
 	active.Die(time.Second)
 	if y.run(160 * ms); !mirror.Role().Serves() {
 		t.Errorf("after a death the mirror is %v", mirror.Role())
@@ -113,7 +113,7 @@ func TestAYieldThatNoWitnessCanGrantIsARestartInPlace(t *testing.T) {
 	y := settledToy(t, 2)
 	active, _ := y.awaitPair(ms)
 	for i := range pairtest.Witnesses {
-		y.RestartWitness(i)
+		y.RebootWitness(i)
 	}
 	active.Yield()
 	y.run(time.Second)
@@ -187,6 +187,18 @@ func TestAMemberWithNoRecordsWaitsForOneThatHasStalled(t *testing.T) {
 	}
 }
 
+// Bug 4132.
+func TestAMemberKeepsItsRecordsIfItsMirrorDiesAsEveryWitnessRestarts(t *testing.T) {
+	y := settledToy(t, 5)
+	_, mirror := y.awaitPair(ms)
+	mirror.Die(time.Hour)
+	for i := range pairtest.Witnesses {
+		y.RestartWitness(i)
+	}
+	y.run(time.Second)
+	y.requireUnharmed(60 * ms)
+}
+
 // Fault 2405.
 func TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore(t *testing.T) {
 	for name, strand := range map[string]func(*pairtest.Machine, time.Duration){"deaf": (*pairtest.Machine).Deafen, "no core": (*pairtest.Machine).CutFromWitnesses} {
@@ -236,7 +248,7 @@ func TestNobodyTakesOverWhenBothMembersLoseTheirCoreForAMoment(t *testing.T) {
 	}
 }
 
-// Faults 2400 and 2406.
+// Faults 2400, 2406 and 4131. The member that begins afresh has a wrong date.
 func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T) {
 	const away = pair.GiveUpAfter + 3*time.Second
 	for name, leave := range map[string]func(*pairtest.Machine, time.Duration){"stopped": (*pairtest.Machine).Kill, "paused": (*pairtest.Machine).Pause, "cut off": (*pairtest.Machine).Cut} {
@@ -246,13 +258,14 @@ func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T)
 			first.Yield()
 			y.run(100 * ms)
 			old, other := y.awaitPair(ms)
+			other.SetDate(-time.Hour)
 			other.Die(4 * time.Second)
 			if y.run(3 * time.Second); !old.IsSure() {
 				t.Error("alone with its witnesses, it is in doubt")
 			}
 			leave(old, away)
 			for i := range pairtest.Witnesses {
-				y.RestartWitness(i)
+				y.RebootWitness(i)
 			}
 			if y.run(away); len(y.lineages) != 2 || old.Role() != pair.Alone || old.IsSure() || !other.IsSure() {
 				t.Fatalf("after %d beginnings it is %v, and sure: %v", len(y.lineages), old.Role(), old.IsSure())
@@ -316,6 +329,6 @@ func (y *toy) upset(m *pairtest.Machine) {
 	case 11:
 		m.CutFromWitnesses(y.while())
 	default:
-		y.RestartWitness(i)
+		y.RebootWitness(i)
 	}
 }
