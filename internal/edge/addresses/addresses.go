@@ -89,7 +89,6 @@ func (s *Set) open(c Config) (err error) {
 		if s.link, err = openLink(c); err != nil {
 			return err
 		}
-		s.overhears = s.link.flooded != nil
 	}
 	if err := s.openUDP(c); err != nil {
 		return err
@@ -97,8 +96,17 @@ func (s *Set) open(c Config) (err error) {
 	if err := s.openN2(c); err != nil {
 		return fmt.Errorf("N2: %w", err)
 	}
+	if s.link != nil {
+		// A keeper may have a socket for SCTP in UDP that reads no frames.
+		s.overhears = s.link.flooded != nil && len(s.n2.Sockets()) > 1
+		if err := s.link.speak(c.N2.Addr(), s.overhears); err != nil {
+			return err
+		}
+	}
 	s.Core.WatchSocket(s.N3)
-	s.Core.Watch(s.n2.Sockets()[0])
+	for _, socket := range s.n2.Inputs() {
+		s.Core.Watch(socket)
+	}
 	return s.overhear()
 }
 
@@ -139,8 +147,10 @@ func (s *Set) openUDP(c Config) (err error) {
 
 func (s *Set) openN2(c Config) (err error) {
 	name := fmt.Sprint(c.Owner, c.N2.AddrPort, c.N2.UDPPort)
-	if s.link != nil {
+	if s.link != nil && c.N2.UDPPort == 0 {
 		name = fmt.Sprintln(name, s.link.n2Device, s.link.flooded)
+	} else if s.link != nil { // only one keeper can have the port
+		name = fmt.Sprintln(name, s.link.n2Device, net.HardwareAddr{})
 	}
 	s.n2Hold, err = takeHold(name, []string{c.N2.AddrPort.String(), fmt.Sprint(c.N2.UDPPort)}, func() (_ []int, err error) {
 		var opened *sctp.Link
@@ -169,7 +179,8 @@ func (s *Set) openN2(c Config) (err error) {
 // overhear tapes what the gNBs send to the active member, where this one hears that too.
 func (s *Set) overhear() (err error) {
 	if s.overhears {
-		s.stopN2, err = sctp.Listen(s.n2.Sockets()[0], func() {
+		inputs := s.n2.Inputs()
+		s.stopN2, err = sctp.Listen(inputs[len(inputs)-1], func() {
 			s.n2.Read(math.MaxInt, func(way netip.AddrPort, packet []byte) { s.tape.add(mono.Now(), way, packet) })
 		})
 	}

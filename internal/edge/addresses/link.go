@@ -60,11 +60,6 @@ func openLink(c Config) (*link, error) {
 	if err = l.addRoutes(); err == nil {
 		l.forwarder, err = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 	}
-	for _, f := range l.floating {
-		if err == nil && f.onLink {
-			err = l.speakFor(f, f.address == c.N2.Addr() && l.flooded != nil)
-		}
-	}
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w; an edge whose addresses move needs CAP_NET_ADMIN and CAP_NET_RAW, which its systemd unit has", err)
 	}
@@ -100,7 +95,7 @@ func (l *link) place(c Config) error {
 			continue
 		}
 		l.n2Device = f.device.Index
-		if f.onLink && c.N2.UDPPort == 0 && f.address != c.N3.Addr() && f.address != c.Core.Addr() {
+		if f.onLink && f.address != c.N3.Addr() && f.address != c.Core.Addr() {
 			l.flooded = append(net.HardwareAddr{0x02, 0xba}, f.address.AsSlice()...) // no frame comes from it, so a switch sends its frames to every port
 		}
 	}
@@ -178,6 +173,16 @@ func (l *link) addRoutes() error {
 		}
 	}
 	return nil
+}
+
+// speak readies ARP for the addresses that are on the link.
+func (l *link) speak(n2 netip.Addr, floodsN2 bool) (err error) {
+	for _, f := range l.floating {
+		if err == nil && f.onLink {
+			err = l.speakFor(f, f.address == n2 && floodsN2)
+		}
+	}
+	return err
 }
 
 func (l *link) speakFor(f floating, flooded bool) error {

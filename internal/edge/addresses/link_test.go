@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,8 +125,14 @@ func (l lan) macAtGNB(address netip.Addr) string {
 	return mac
 }
 
-func TestTheAddressesMoveOnALinkAndAreDefended(t *testing.T) {
+func TestTheAddressesMoveOnALinkAndAreDefended(t *testing.T) { moveAndDefend(t, 0) }
+
+// Bug 4037.
+func TestAMirrorOverhearsSCTPInUDP(t *testing.T) { moveAndDefend(t, 9899) }
+
+func moveAndDefend(t *testing.T, udpPort uint16) {
 	l, c, store := newLAN(t), onLink("192.0.2.101"), records.Open(new(records.Heap))
+	c.N2.UDPPort = udpPort
 	a, b := l.open("a", c), l.open("b", c)
 	a.takeOver(store)
 	gnb := l.dial(a, c)
@@ -214,6 +221,36 @@ func TestAMemberOutlivesItsInterfacesGoingDown(t *testing.T) {
 	l.exchange("gnb", a, c)
 	say(t, l.dial(a, c), "still there")
 	a.expect("still there")
+}
+
+// Bugs 4034 and 4035.
+func TestAMemberKnowsWhenItsInterfaceHasNoCarrierOrHasBeenReplaced(t *testing.T) {
+	l, c := newLAN(t), onLink("192.0.2.101")
+	var replaced atomic.Bool
+	c.Replaced = func() { replaced.Store(true) }
+	a := l.open("a", c)
+	a.takeOver(records.Open(new(records.Heap)))
+	for _, step := range [][2]string{
+		{"ip -n ${P}hub link set to-a down", "eth0 has no carrier"},
+		{"ip -n ${P}hub link set to-a up", ""},
+		{"ip -n ${P}a address flush dev eth0", "no interface is on the link of 192.0.2.100"},
+		{"ip -n ${P}a link del eth0", "eth0 has been deleted"},
+	} {
+		l.sh(step[0])
+		a.until("it says: "+step[1], func() bool { return a.Lame() == step[1] })
+	}
+	if replaced.Load() {
+		t.Error("it is told of a new interface too soon")
+	}
+	l.sh(`ip -n ${P}hub link add to-a up master br0 type veth peer name eth0 netns ${P}a
+		ip -n ${P}a address add 192.0.2.1/24 dev eth0; ip -n ${P}a link set eth0 up`)
+	a.until("it is told of the new interface", replaced.Load)
+	a.close(Parting{})
+	a = l.open("a", c)
+	a.takeOver(records.Open(new(records.Heap)))
+	l.exchange("gnb", a, c)
+	say(t, l.dial(a, c), "heard again")
+	a.expect("heard again")
 }
 
 // Fault 2402.

@@ -17,7 +17,7 @@ var be = binary.BigEndian
 // Link carries whole SCTP packets to and from one endpoint. A way is the peer's IP address, with its UDP port if there is one.
 // One goroutine may read while others send.
 type Link struct {
-	sockets []int  // the one that is read comes first, and the one that sends last
+	sockets []int  // the one that is read comes first, and the one that sends last. In UDP, any between those reads frames.
 	source  []byte // the control message that gives a packet in IP its address, or nil in UDP
 	buffer  []byte
 }
@@ -35,21 +35,35 @@ func Adopt(at Address, sockets []int) *Link {
 }
 
 // Sockets returns its descriptors. While any process has them all, packets wait there, and the kernel answers none.
-// The first is readable when a packet waits.
 func (l *Link) Sockets() []int { return l.sockets }
+
+// Inputs returns those that are readable when a packet waits. The last has any frames for a second MAC address.
+func (l *Link) Inputs() []int {
+	if l.source == nil && len(l.sockets) > 1 {
+		return l.sockets[:2]
+	}
+	return l.sockets[:1]
+}
 
 // Read takes the packets that wait, up to a number, and reports whether it may have left some. It does not wait.
 func (l *Link) Read(most int, take Take) (more bool) {
+	for i, socket := range l.Inputs() {
+		more = l.read(socket, l.source != nil || i > 0, most, take) || more
+	}
+	return more
+}
+
+func (l *Link) read(socket int, givesIP bool, most int, take Take) (more bool) {
 	for range most {
 		var from unix.RawSockaddrInet4 // a packet socket's longer name is cut short, and not used
 		size := uint32(unsafe.Sizeof(from))
-		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(l.sockets[0]), uintptr(unsafe.Pointer(&l.buffer[0])), uintptr(len(l.buffer)),
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket), uintptr(unsafe.Pointer(&l.buffer[0])), uintptr(len(l.buffer)),
 			0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
 		switch {
 		case errno == unix.EAGAIN || errno == unix.EBADF:
 			return false
 		case errno != 0: // such as that the interface has gone down, which is said once
-		case l.source == nil:
+		case !givesIP:
 			take(netip.AddrPortFrom(netip.AddrFrom4(from.Addr), be.Uint16((*[2]byte)(unsafe.Pointer(&from.Port))[:])), l.buffer[:n])
 		default:
 			takeIP(l.buffer[:n], take)
@@ -58,16 +72,20 @@ func (l *Link) Read(most int, take Take) (more bool) {
 	return true
 }
 
-// takeIP takes the SCTP out of an IPv4 packet, which Ethernet may have padded.
+// takeIP takes the SCTP out of an IPv4 packet or its UDP, which Ethernet may have padded.
 func takeIP(p []byte, take Take) {
-	const leastHeader = 20
+	const leastHeader, udpHeader = 20, 8
 	if len(p) < leastHeader {
 		return
 	}
 	header, length := int(p[0]&0xf)*4, int(be.Uint16(p[2:]))
-	if header >= leastHeader && header <= length && length <= len(p) {
+	switch from := netip.AddrFrom4([4]byte(p[12:])); {
+	case header < leastHeader || header > length || length > len(p):
+	case p[protocolAt] != unix.IPPROTO_UDP:
 		assoc.FillChecksum(p[header:length])
-		take(netip.AddrPortFrom(netip.AddrFrom4([4]byte(p[12:])), 0), p[header:length])
+		take(netip.AddrPortFrom(from, 0), p[header:length])
+	case header+udpHeader <= length:
+		take(netip.AddrPortFrom(from, be.Uint16(p[header:])), p[header+udpHeader:length])
 	}
 }
 

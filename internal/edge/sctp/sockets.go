@@ -24,7 +24,7 @@ func Open(at Address) (*Link, error) {
 		o.udp(at, false)
 	} else {
 		raw := o.socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_SCTP)
-		o.filter(raw, onlyFor(at.AddrPort))
+		o.filter(raw, onlyFor(at))
 		o.bind(raw, socketAddress(netip.AddrPortFrom(at.Addr(), 0)))
 		o.silenceKernel(at.AddrPort)
 		o.sender()
@@ -35,15 +35,22 @@ func Open(at Address) (*Link, error) {
 // OpenFloating opens a Link at an address that is not this machine's. It needs CAP_NET_RAW.
 //
 // It reads SCTP in IP off an interface, below the kernel's IP, also from frames for a second MAC address unless that is nil.
-// For SCTP in UDP the caller must add a route that brings the datagrams in.
+// For SCTP in UDP the caller must add a route that brings the datagrams in, and only that address's frames need to be read so.
 func OpenFloating(at Address, device int, second net.HardwareAddr) (*Link, error) {
 	var o opening
-	if at.UDPPort != 0 {
-		o.udp(at, true)
-		return o.link(at)
+	if at.UDPPort == 0 {
+		o.frames(at, device, second)
+		o.set(o.sender(), unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1)
+	} else if o.udp(at, true); second != nil {
+		o.frames(at, device, second)
+		o.repeatFirst()
 	}
+	return o.link(at)
+}
+
+func (o *opening) frames(at Address, device int, second net.HardwareAddr) {
 	frames := o.socket(unix.AF_PACKET, unix.SOCK_DGRAM, 0) // of no protocol, so it hears nothing before it has its filter
-	o.filter(frames, onlyFor(at.AddrPort))
+	o.filter(frames, onlyFor(at))
 	o.bind(frames, &unix.SockaddrLinklayer{Protocol: EtherType(unix.ETH_P_IP), Ifindex: device})
 	// A fanout group of one is how a packet socket has fragments reassembled.
 	o.set(frames, unix.SOL_PACKET, unix.PACKET_FANOUT, (unix.PACKET_FANOUT_FLAG_DEFRAG|unix.PACKET_FANOUT_FLAG_UNIQUEID)<<16)
@@ -52,8 +59,17 @@ func OpenFloating(at Address, device int, second net.HardwareAddr) (*Link, error
 		copy(request.Address[:], second)
 		o.err = unix.SetsockoptPacketMreq(frames, unix.SOL_PACKET, unix.PACKET_ADD_MEMBERSHIP, &request)
 	}
-	o.set(o.sender(), unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1)
-	return o.link(at)
+}
+
+// repeatFirst has the socket that is read send too.
+func (o *opening) repeatFirst() {
+	if o.err != nil {
+		return
+	}
+	var socket int
+	if socket, o.err = unix.FcntlInt(uintptr(o.sockets[0]), unix.F_DUPFD_CLOEXEC, 0); o.err == nil {
+		o.sockets = append(o.sockets, socket)
+	}
 }
 
 // EtherType returns a protocol's number as a packet socket wants it, in network order.
@@ -104,17 +120,23 @@ func (o *opening) sender() int {
 
 var dropAll = []bpf.Instruction{bpf.RetConstant{}}
 
+const protocolAt = 9 // in an IPv4 header
+
 // onlyFor passes the IPv4 packets that carry SCTP to an endpoint.
-func onlyFor(at netip.AddrPort) []bpf.Instruction {
-	const protocolAt, destinationAt, portAt = 9, 16, 2
+func onlyFor(at Address) []bpf.Instruction {
+	const destinationAt, portAt = 16, 2
+	protocol, port := uint32(unix.IPPROTO_SCTP), at.Port()
+	if at.UDPPort != 0 {
+		protocol, port = unix.IPPROTO_UDP, at.UDPPort
+	}
 	return []bpf.Instruction{
 		bpf.LoadAbsolute{Off: protocolAt, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.IPPROTO_SCTP, SkipTrue: 6},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: protocol, SkipTrue: 6},
 		bpf.LoadAbsolute{Off: destinationAt, Size: 4},
 		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: be.Uint32(at.Addr().AsSlice()), SkipTrue: 4},
 		bpf.LoadMemShift{}, // the IP header's length
 		bpf.LoadIndirect{Off: portAt, Size: 2},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(at.Port()), SkipTrue: 1},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(port), SkipTrue: 1},
 		bpf.RetConstant{Val: 1 << 16},
 		bpf.RetConstant{},
 	}
