@@ -26,6 +26,27 @@ func (c *Core) sharedAddress() netip.AddrPort {
 	return netip.AddrPortFrom(c.Edge.N3.Addr(), c.Shards[0].Nodes[0].Address.Port())
 }
 
+// KeepPairAddresses gives `address` to a pair on two machines whose n3 has changed. Its members know only the files of their own disks,
+// and can fetch a later one only while their core looks for them where they are.
+func (f *File) KeepPairAddresses(old *Topology) {
+	for i := range f.Cores {
+		is, was := &f.Cores[i], old.Core(f.Cores[i].ID)
+		if was == nil || was.Edge == nil || is.Edge == nil || !was.hasTwoMembers() || !is.hasTwoMembers() || is.Edge.Address != nil {
+			continue
+		}
+		nodes, former := is.Shards[0].Nodes, was.Shards[0].Nodes
+		onTwoMachines := nodes[0].Address.Addr() != nodes[1].Address.Addr() && !nodes[0].Address.Addr().IsLoopback() && !nodes[1].Retire
+		oneStays := nodes[0].Reached() == former[0].Reached() || nodes[1].Reached() == former[1].Reached()
+		if shared := was.sharedAddress(); onTwoMachines && oneStays && shared != is.sharedAddress() {
+			kept := *is
+			kept.Edge = new(*is.Edge) // a Clone shares it
+			if kept.Edge.Address = &shared; f.validatePair(&kept) == nil {
+				*is = kept
+			}
+		}
+	}
+}
+
 // MeshAddress returns where the mesh and the radio reach a node, which must exist. That is its own address, unless it names a pair.
 func (t *Topology) MeshAddress(n session.NodeID) netip.AddrPort {
 	if c := &t.Cores[n.Core()-1]; c.Edge != nil && c.hasTwoMembers() && n.Replica() == 0 {

@@ -28,6 +28,23 @@ func TestAPairIsOneEdgeAtAnAddressOfItsOwn(t *testing.T) {
 	}
 }
 
+// Bug 4038.
+func TestAPairOnTwoMachinesStaysWhereItsCoreLooksForIt(t *testing.T) {
+	old := savedAndLoaded(t, withPair)
+	for want, changes := range map[string][]string{
+		"10.0.0.4:17000": {"n3: 10.0.0.4", "n3: 10.0.0.8"},
+		"10.0.0.9:5":     {"      n2:", "      address: 10.0.0.9:5\n      n2:"},
+		"10.0.0.8:17000": {"n3: 10.0.0.4", "n3: 10.0.0.8", "n2: 10.0.0.3", "n2: 10.0.0.4"},
+		"10.0.1.4:17000": {"n3: 10.0.0.4", "n3: 10.0.1.4", "10.0.0.5:", "10.0.1.5:", "10.0.0.6:", "10.0.1.6:"},
+	} {
+		f := savedAndLoaded(t, strings.NewReplacer(changes...).Replace(withPair)).Clone()
+		f.KeepPairAddresses(old)
+		if next, err := federation.New(f); err != nil || next.MeshAddress(old.EdgeOfGNB(7)).String() != want {
+			t.Errorf("after %q it is not at %s: %v", changes, want, err)
+		}
+	}
+}
+
 func TestAPairThatCouldNotWorkIsRefused(t *testing.T) {
 	for _, c := range []struct{ was, is, want string }{
 		{"10.0.0.6:17001", "127.0.0.1:17001", "share no network"},

@@ -66,6 +66,7 @@ func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 	f := wish.Clone()
 	f.Revision, f.Level = from.Revision, max(f.Level, from.Level)
 	f.RaiseIncarnations(from)
+	f.KeepPairAddresses(from)
 	for _, id := range wish.Nodes() {
 		if from.Credential(id).Serial > wish.Credential(id).Serial {
 			f.SetCredential(from.Credential(id))
