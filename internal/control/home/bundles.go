@@ -105,13 +105,13 @@ func (bs *bundles) putPast(imsi session.IMSI, ended []balance.Remainder, paid []
 }
 
 // putList keeps no empty list.
-func putList[T any](lists *map[uint64][]T, key uint64, list []T) {
+func putList[K comparable, T any](lists *map[K][]T, key K, list []T) {
 	if len(list) == 0 {
 		delete(*lists, key)
 		return
 	}
 	if *lists == nil {
-		*lists = map[uint64][]T{}
+		*lists = map[K][]T{}
 	}
 	(*lists)[key] = list
 }

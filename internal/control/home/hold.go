@@ -115,6 +115,7 @@ type holds struct {
 	list      []*hold
 	bySession map[session.ID]*hold
 	byRescue  map[session.ID]*hold // the latest of each session
+	byRow     map[Row][]*hold      // those in either
 	made      uint64
 	reckoned  uint64 // the last hold for which a round has ended
 	round     holdRound
@@ -143,11 +144,12 @@ func (hs *holds) begin(h *hold) {
 
 func (hs *holds) add(h *hold) {
 	if hs.bySession == nil {
-		hs.bySession, hs.byRescue = map[session.ID]*hold{}, map[session.ID]*hold{}
+		hs.bySession, hs.byRescue, hs.byRow = map[session.ID]*hold{}, map[session.ID]*hold{}, map[Row][]*hold{}
 	}
 	hs.list = append(hs.list, h)
 	if h.session != 0 {
-		hs.indexOf(h)[h.session] = h
+		hs.unlist(hs.indexOf(h)[h.session])
+		hs.indexOf(h)[h.session], hs.byRow[h.row] = h, append(hs.byRow[h.row], h)
 	}
 }
 
@@ -160,7 +162,15 @@ func (hs *holds) indexOf(h *hold) map[session.ID]*hold {
 
 func (hs *holds) unindex(h *hold) {
 	if h.ending != rescued || hs.byRescue[h.session] == h {
+		hs.unlist(hs.indexOf(h)[h.session])
 		delete(hs.indexOf(h), h.session)
+	}
+}
+
+// unlist precedes the removal of a hold from its index. h may be nil.
+func (hs *holds) unlist(h *hold) {
+	if h != nil {
+		putList(&hs.byRow, h.row, slices.DeleteFunc(hs.byRow[h.row], func(other *hold) bool { return other == h }))
 	}
 }
 
@@ -193,14 +203,14 @@ func (hs *holds) of(sub *subscriber) (own []*hold) {
 		return nil
 	}
 	row, _ := hs.subscribers.rowOf(sub.imsi)
-	for _, id := range hs.tabs.EndedOf(uint32(row)) {
-		own = append(own, hs.ofSession(id)...)
+	for _, h := range hs.byRow[row] {
+		if h.binds(sub) && (h.ending == rescued && h.session == sub.latest || hs.tabs.HasEnded(uint32(row), h.session)) {
+			own = append(own, h)
+		}
 	}
-	if h := hs.byRescue[sub.latest]; h != nil && !slices.Contains(own, h) {
-		own = append(own, h)
-	}
-	own = slices.DeleteFunc(own, func(h *hold) bool { return h.row != row || !h.binds(sub) })
-	slices.SortStableFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
+	slices.SortFunc(own, func(a, b *hold) int {
+		return cmp.Or(cmp.Compare(a.session, b.session), cmp.Compare(a.ending, b.ending))
+	}) // a rescue's is last
 	return own
 }
 

@@ -125,7 +125,7 @@ var ofAHome = map[reflect.Type][]struct {
 	reflect.TypeFor[*topUps]():   {{"order dropped byKey latest counts pasts pastOf", paths{copied, ends, saved, kept, asLogged}}},
 	reflect.TypeFor[*barriers](): {{"raised horizon passedAt", local}},
 	reflect.TypeFor[*holds](): {
-		{"list bySession byRescue", paths{moves, empty, anew, reset, asLogged}},
+		{"list bySession byRescue byRow", paths{moves, empty, anew, reset, asLogged}},
 		{"made reckoned round oldHolds abandonRescue", local},
 	},
 	reflect.TypeFor[*assignments](): {

@@ -148,8 +148,12 @@ func (s *State) expireTransit(to text.Address) {
 	if !waiting {
 		return
 	}
-	unsent, expired := extract(r.texts[r.sent:], expiryLooks, s.hasExpired)
-	r.texts = slices.Concat(r.texts[:r.sent], unsent)
+	var expired []text.Text
+	place := 0
+	r.texts, expired = extract(r.texts, r.sent+expiryLooks, func(t *text.Text) bool {
+		place++
+		return place > r.sent && s.hasExpired(t)
+	})
 	for i := range expired {
 		s.conclude(&expired[i], text.Expired)
 		s.leaveTransit(&expired[i])

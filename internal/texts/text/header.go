@@ -120,16 +120,11 @@ func (l *Letter) segmentSMS(t tpdu.TPDU) (_ tpdu.TPDU, fits bool) {
 		place.ID, place.Data = LongConcatenation, slices.Insert(place.Data, 0, byte(l.Group>>8))
 	}
 	if !l.Wide && !strings.Contains(l.Body, escape) {
-		for locking := range charset.End {
-			for single := range charset.End {
-				septets, err := gsm7.Encode([]byte(l.Body), gsm7.WithCharset(locking), gsm7.WithExtCharset(single))
-				if err != nil {
-					continue
-				}
-				t.SetUDH(slices.Concat(tpdu.UserDataHeader{place}, nationalTable(SingleShift, single), nationalTable(LockingShift, locking)))
-				if t.UD = septets; len(t.UD) <= t.UDBlockSize() {
-					return t, true
-				}
+		for tables, septets := range tablesFor(l.Body) {
+			t.SetUDH(slices.Concat(tpdu.UserDataHeader{place}, nationalTable(SingleShift, tables.single), nationalTable(LockingShift, tables.locking)))
+			if septets <= t.UDBlockSize() {
+				t.UD, _ = gsm7.Encode([]byte(l.Body), gsm7.WithCharset(tables.locking), gsm7.WithExtCharset(tables.single)) // they have each character
+				return t, true
 			}
 		}
 	}

@@ -80,6 +80,14 @@ func (s *Tabs) takeOldest(count int) (tabs []*Tab) {
 // EndedOf returns a subscriber's ended sessions that have a tab, in an order that replicas do not share.
 func (s *Tabs) EndedOf(row uint32) []session.ID { return s.endedOf[row] }
 
+// HasEnded reports whether a session is among those.
+func (s *Tabs) HasEnded(row uint32, id session.ID) bool {
+	if t := s.Get(id); t != nil {
+		return t.ended && t.Row == row
+	}
+	return slices.Contains(s.endedOf[row], id)
+}
+
 func (s *Tabs) countEnded(row uint32, id session.ID) {
 	if s.endedOf == nil {
 		s.endedOf = map[uint32][]session.ID{}
