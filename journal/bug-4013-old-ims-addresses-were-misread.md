@@ -12,4 +12,6 @@ Putting the derived addresses in each record was the other way. It lost because 
 
 **Cost.** A key of level 7. Until `finalise`, `apply` refuses to change the ranges. A backup of level 6 is restored at level 6, where the key cannot be written: `who-had` then finds only the allocated address, and `emergencies` leaves out an address of a pool that is gone.
 
-**Test.** `TestAnIMSAddressIsReadByTheRangesOfItsTime`.
+The first version passed its tests and failed its outside case: the YAML library takes any `netip` value for empty, so `omitempty` saved only the dates.
+
+**Tests.** `TestAnIMSAddressIsReadByTheRangesOfItsTime`, `TestFormerRangesOutlastTheFilesSaving`.

@@ -19,15 +19,15 @@ import (
 
 // IMSRanges says how the pools' addresses are derived. Its zero value is that of a federation with no IMS.
 type IMSRanges struct {
-	Pool               netip.Addr   `yaml:"pool,omitempty"` // any address of the pools
-	Addresses          netip.Prefix `yaml:"addresses,omitempty"`
-	EmergencyAddresses netip.Prefix `yaml:"emergency_addresses,omitempty"`
+	Pool               netip.Addr   `yaml:"pool"` // any address of the pools
+	Addresses          netip.Prefix `yaml:"addresses"`
+	EmergencyAddresses netip.Prefix `yaml:"emergency_addresses"`
 }
 
 // FormerIMSRanges were in force from the end of the ones before them.
 type FormerIMSRanges struct {
-	IMSRanges `yaml:",inline"`
-	Until     time.Time `yaml:"until"`
+	Ranges IMSRanges `yaml:"ranges"`
+	Until  time.Time `yaml:"until"`
 }
 
 // derivation takes an allocated address to one of a further network, and back.
@@ -106,7 +106,7 @@ func (f *File) HeldAfter(stopped time.Time) []FormerPool {
 	hold(f.pools(), stopped)
 	hold(f.DerivedPools(), stopped)
 	for _, former := range f.FormerIMSRanges {
-		d := former.derivations()
+		d := former.Ranges.derivations()
 		hold(f.derivedPools(d[:]...), former.Until)
 	}
 	return held
@@ -150,7 +150,7 @@ func (f *File) CheckNewAddresses(old *File, now time.Time) error {
 		given = slices.DeleteFunc(given, func(p Pool) bool { return slices.Contains(had, p) })
 		held := slices.Clone(old.FormerPools)
 		for _, former := range f.FormerIMSRanges {
-			for m, was := range former.derivations() {
+			for m, was := range former.Ranges.derivations() {
 				if m == n && was.flip == d.flip { // each address goes back to the session that had it
 					continue
 				}
@@ -220,8 +220,8 @@ type Source struct {
 // A former one lasts for as long as a phone may have held it.
 func (f *File) SourcesOf(a session.Address) (sources []Source) {
 	var from time.Time
-	for _, r := range append(slices.Clip(f.FormerIMSRanges), FormerIMSRanges{IMSRanges: f.imsRanges()}) {
-		for _, d := range r.derivations() {
+	for _, r := range append(slices.Clip(f.FormerIMSRanges), FormerIMSRanges{Ranges: f.imsRanges()}) {
+		for _, d := range r.Ranges.derivations() {
 			if !d.block.Contains(a) {
 				continue
 			}
@@ -241,7 +241,7 @@ func (f *File) SourcesOf(a session.Address) (sources []Source) {
 func (f *File) AddressAt(n session.Network, allocated session.Address, at time.Time) (session.Address, bool) {
 	ranges := f.imsRanges()
 	if i := slices.IndexFunc(f.FormerIMSRanges, func(r FormerIMSRanges) bool { return at.Before(r.Until) }); i >= 0 {
-		ranges = f.FormerIMSRanges[i].IMSRanges
+		ranges = f.FormerIMSRanges[i].Ranges
 	}
 	d := ranges.derivations()[n]
 	return allocated ^ d.flip, d.block.Contains(allocated ^ d.flip)

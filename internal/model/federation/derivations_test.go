@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 )
 
 // withRanges returns what `baton apply` would publish after old, and its verdict.
@@ -49,4 +51,25 @@ func TestAChangeOfRangesGivesOutNoAddressThatAPhoneMayHold(t *testing.T) {
 
 	first.FormerPools = []federation.FormerPool{{Pool: federation.Pool{First: netip.MustParseAddr("10.192.0.0"), Size: 1 << 22}, Until: now.Add(time.Hour)}}
 	try("a pool from before a restore", "phones may hold", first, spare, sos, 0)
+}
+
+// Bug 4013.
+func TestFormerRangesOutlastTheFilesSaving(t *testing.T) {
+	first, changed := savedAndLoaded(t, withIMS), time.Now()
+	first.Level = level.V7
+	first.InheritIMSRanges(&federation.File{}, changed.Add(-time.Hour)) // it had no IMS until then
+	moved, _ := withRanges(t, first, "172.16.0.0/12", "192.168.4.0/22", changed)
+	text, err := yamlfile.Encode(moved.File)
+	if err != nil {
+		t.Fatal(err)
+	}
+	read, allocated := savedAndLoaded(t, string(text)), session.AddressOf(netip.MustParseAddr("100.64.1.2"))
+	if got, ok := read.AddressAt(session.SOS, allocated, changed.Add(-2*time.Hour)); ok {
+		t.Errorf("with no IMS the address is %v", got)
+	}
+	for after, want := range map[time.Duration]string{-time.Second: "10.128.1.2", time.Second: "192.168.5.2"} {
+		if got, ok := read.AddressAt(session.SOS, allocated, changed.Add(after)); !ok || got.String() != want {
+			t.Errorf("after %v the address is %v, and not %s, by\n%s", after, got, want, text)
+		}
+	}
 }
