@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/felixge/httpsnoop"
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"baton/internal/base/durable"
@@ -27,10 +26,12 @@ const (
 	auditFormat = 1
 	// maxAuditedRequest is in characters. No request that can succeed is longer.
 	maxAuditedRequest = 300
+	// maxMissedLines wait for each file. Any beyond them were not confirmed either.
+	maxMissedLines = 1024
 )
 
 // auditLog is a node's record of the changes that were asked of it, and of the attempts by too low a role. A request
-// is on disk before it is carried out, and refused if it cannot be written.
+// is on disk before it is carried out, and refused if it cannot be written. A change's outcome is on disk before it is confirmed.
 // Each role has files of its own, so that none can push another's history out.
 type auditLog struct {
 	log      *slog.Logger
@@ -39,7 +40,7 @@ type auditLog struct {
 	files    map[access.Role]*auditFile
 
 	mu     sync.Mutex
-	missed map[access.Role]missedLine // the first of each file that is failing
+	missed map[access.Role][]missedLine // of each file that is failing: its first, and the outcomes of requests that were under way
 }
 
 // missedLine is a line that could not be written. It has its request's answer.
@@ -63,7 +64,7 @@ type auditLine struct {
 type auditKey struct{}
 
 func newAuditLog(dataDir string, log *slog.Logger) *auditLog {
-	a := &auditLog{log: log, limit: callLimit, files: map[access.Role]*auditFile{}, missed: map[access.Role]missedLine{}}
+	a := &auditLog{log: log, limit: callLimit, files: map[access.Role]*auditFile{}, missed: map[access.Role][]missedLine{}}
 	for _, role := range access.Roles {
 		name := string(role)
 		if role == access.Admin {
@@ -84,17 +85,52 @@ func newAuditLine(r *http.Request, token access.Token) *auditLine {
 
 func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.Token, next http.HandlerFunc) {
 	line := newAuditLine(r, token)
-	if !a.write(token.Role, line) {
+	if !a.write(token.Role, line, true) {
 		refuse(w, http.StatusServiceUnavailable, "this node cannot write its audit log, so it changes nothing; use another")
 		return
 	}
-	line.Status = httpsnoop.CaptureMetrics(next, w, r.WithContext(context.WithValue(r.Context(), auditKey{}, line))).Code
-	a.write(token.Role, line)
+	answer := &auditedAnswer{ResponseWriter: w, record: func(status int) bool {
+		line.Status = status
+		confirms := r.Method != http.MethodGet && status < http.StatusBadRequest
+		return a.write(token.Role, line, confirms) || !confirms
+	}}
+	next(answer, r.WithContext(context.WithValue(r.Context(), auditKey{}, line)))
+	answer.WriteHeader(http.StatusOK)
 }
 
-func (a *auditLog) write(role access.Role, line *auditLine) (ok bool) {
+// auditedAnswer holds an answer back until its status is recorded. If that fails, it says that the outcome is unknown.
+type auditedAnswer struct {
+	http.ResponseWriter
+	record          func(status int) bool
+	begun, withheld bool
+}
+
+func (w *auditedAnswer) WriteHeader(status int) {
+	if w.begun {
+		return
+	}
+	w.begun, w.withheld = true, !w.record(status)
+	if !w.withheld {
+		w.ResponseWriter.WriteHeader(status)
+		return
+	}
+	w.Header().Del("ETag")
+	refuse(w.ResponseWriter, http.StatusServiceUnavailable, "this node cannot write its audit log, so it does not confirm the change, which may have been made; repeat it at another")
+}
+
+func (w *auditedAnswer) Write(body []byte) (int, error) {
+	if w.WriteHeader(http.StatusOK); w.withheld {
+		return len(body), nil
+	}
+	return w.ResponseWriter.Write(body)
+}
+
+// Unwrap lets an http.ResponseController set deadlines.
+func (w *auditedAnswer) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (a *auditLog) write(role access.Role, line *auditLine, synced bool) (ok bool) {
 	line.Time = time.Now().UTC()
-	err := a.append(role, line, line.Status == 0)
+	err := a.append(role, line, synced)
 	if err == nil {
 		return true
 	}
@@ -104,8 +140,8 @@ func (a *auditLog) write(role access.Role, line *auditLine) (ok bool) {
 	missed.line.Status = cmp.Or(line.Status, http.StatusServiceUnavailable)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, failing := a.missed[role]; !failing {
-		a.missed[role] = missed
+	if waiting := len(a.missed[role]); waiting == 0 || line.Status != 0 && line.Detail != nil && waiting < maxMissedLines {
+		a.missed[role] = append(a.missed[role], missed)
 	}
 	return false
 }
@@ -123,17 +159,16 @@ func (a *auditLog) append(role access.Role, line *auditLine, synced bool) error 
 func (a *auditLog) retry() error {
 	for _, role := range access.Roles {
 		a.mu.Lock()
-		missed, failing := a.missed[role]
+		lines := a.missed[role]
 		a.mu.Unlock()
-		if !failing {
-			continue
+		for _, missed := range lines {
+			if a.append(role, &missed.line, true) != nil {
+				return fmt.Errorf("it cannot write its audit log, so its API refuses changes: %w", missed.cause)
+			}
+			a.mu.Lock()
+			a.missed[role] = a.missed[role][1:]
+			a.mu.Unlock()
 		}
-		if a.append(role, &missed.line, true) != nil {
-			return fmt.Errorf("it cannot write its audit log, so its API refuses changes: %w", missed.cause)
-		}
-		a.mu.Lock()
-		delete(a.missed, role)
-		a.mu.Unlock()
 	}
 	return nil
 }

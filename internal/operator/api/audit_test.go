@@ -1,7 +1,12 @@
 package api
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,5 +70,32 @@ func TestTheAuditLogHasTheBarAndBalanceThatAPutSets(t *testing.T) {
 	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+testIMSI, body), http.StatusOK, "updated")
 	if log := readAudit(t, f); !strings.Contains(log, testIMSI+`","barred":true`) || !strings.Contains(log, `"balance_bytes":7654321`) {
 		t.Errorf("the log has %s", log)
+	}
+}
+
+// Bug 4250. The disk fails between a request's two lines.
+func TestNoChangeIsConfirmedBeforeTheAuditLogHasItsOutcome(t *testing.T) {
+	dir := t.TempDir()
+	a, path := newAuditLog(dir, slog.New(slog.DiscardHandler)), filepath.Join(dir, "audit")
+	var change func(left int)
+	change = func(left int) { // so that all are under way at once
+		answer := httptest.NewRecorder()
+		a.around(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/changes", nil), access.Token{Role: access.Admin}, func(w http.ResponseWriter, r *http.Request) {
+			audit(r.Context(), fmt.Sprint("key-", left))
+			if left > 0 {
+				change(left - 1)
+			} else {
+				must(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+			}
+			_, _ = io.WriteString(w, "updated") // to a recorder
+		})
+		if answer.Code != http.StatusServiceUnavailable || strings.Contains(answer.Body.String(), "updated") {
+			t.Errorf("the answer is %d: %s", answer.Code, answer.Body)
+		}
+	}
+	change(2)
+	must(t, errors.Join(os.Remove(path), a.retry(), a.close()))
+	if text, err := os.ReadFile(filepath.Join(path, "audit.jsonl")); strings.Count(string(text), `"status":200,"detail":"key-`) != 3 {
+		t.Errorf("once mended, the log has %s, %v", text, err)
 	}
 }

@@ -250,7 +250,7 @@ func (g *guard) mayServeAs(r *http.Request, name, own string) bool {
 	g.unauthorised.Add(1)
 	line := newAuditLine(r, token)
 	line.Status = http.StatusForbidden
-	g.audit.write(token.Role, line)
+	g.audit.write(token.Role, line, false)
 	return false
 }
 
