@@ -338,3 +338,11 @@ func TestAFederationGrowsUnderItsPhones(t *testing.T) {
 	r.report(0)
 	checkAgain(t, r)
 }
+
+// Bug 4095.
+func TestAUEThatIsBarredBesideAnEmergencyServiceHasItsAnswer(t *testing.T) {
+	t.Parallel()
+	if report := start(t, "barred.yaml").report(0); report.Attach.Unfinished == 0 {
+		t.Error("no barred UE has tried to register")
+	}
+}

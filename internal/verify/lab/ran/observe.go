@@ -37,7 +37,8 @@ type ue struct {
 // causes gives the nearest to each 5GMM cause.
 var causes = map[uint8]session.Cause{
 	ie.Cause5GMM_5GSSvcNotAllowed: session.CauseBarred, ie.Cause5GMM_IllegalUE: session.CauseAuthentication,
-	ie.Cause5GMM_Congestion: session.CauseHomeBusy, ie.Cause5GMM_UEIdCannotBeDerivedByTheNw: session.CauseSessionGone,
+	ie.Cause5GMM_TrackingAreaNotAllowed: session.CauseBarred, // where there is an emergency service
+	ie.Cause5GMM_Congestion:             session.CauseHomeBusy, ie.Cause5GMM_UEIdCannotBeDerivedByTheNw: session.CauseSessionGone,
 }
 
 // saw takes what a UE has seen.
