@@ -1,13 +1,9 @@
 //go:build known
 
-// Package known_test plays the open bugs that take a whole machine, one at a time. The README lists them.
 package known_test
 
 import (
 	"errors"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -17,29 +13,6 @@ import (
 	"baton/internal/base/known"
 	"baton/internal/verify/lab/check"
 )
-
-// play runs a shipped scenario with more of the environment and of the arguments, and returns why it did not pass.
-func play(t *testing.T, scenario string, env []string, args ...string) error {
-	t.Helper()
-	baton, out := filepath.Join(t.TempDir(), "baton"), t.TempDir()
-	if said, err := exec.Command("go", "build", "-o", baton, "baton/cmd/baton").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, said)
-	}
-	run := exec.Command(baton, append([]string{"lab", "run", filepath.Join("..", "..", "scenarios", scenario), "--out", out}, args...)...)
-	run.Env = append(os.Environ(), env...)
-	said, ended := run.CombinedOutput()
-	report, err := check.ReadReport(out)
-	if err != nil && strings.Contains(string(said), "the core has no room for another call") {
-		t.Skip("not played: this machine does not carry the scenario's calls even before its clock starts")
-	}
-	if err != nil {
-		t.Fatalf("the run made no report (%v): %v\n%s", ended, err, said)
-	}
-	if report.Passed {
-		return nil
-	}
-	return errors.New(strings.Join(report.Failures, "; "))
-}
 
 func needProcessors(t *testing.T, processors int) {
 	t.Helper()
@@ -69,24 +42,41 @@ func keepTo(t *testing.T, processors int) {
 // A plane's node gets about an eighth of a processor, and its shard elects again and again.
 func TestKnownAStarvedFederationBreaksNoPromise(t *testing.T) {
 	keepTo(t, 8)
-	known.BugByChance(t, 89, play(t, "overload-ends.yaml", nil))
+	r := play(t, "overload-ends.yaml", nil)
+	if r.Sessions.Reattached > 0 || r.Prepaid.OverspentBytes > 0 { // these would break the same two promises, but are no mere wait
+		t.Errorf("%d sessions were lost, and %d bytes overspent", r.Sessions.Reattached, r.Prepaid.OverspentBytes)
+	}
+	known.BugByChance(t, 89, only(t, r, ofCalls+"|"+ofWaits+"|atomic_handover|revocation"))
 }
 
 // The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.
 func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
 	needProcessors(t, 32)
-	known.BugByChance(t, 95, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
+	known.BugByChance(t, 95, only(t, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
 		"--set", "phones.gulf.count=7000",
-		"--set", "expect.calls.dropped={max: 21000}"))
+		"--set", "expect.calls.dropped={max: 21000}"), ofCalls))
 }
 
 // The whole peak takes 272 machines. This quarter of it is made for 68, so one machine can drop calls for want of processors alone.
 func TestKnownThePeakDropsNoCall(t *testing.T) {
 	needProcessors(t, 32)
-	known.BugByChance(t, 204, play(t, "quarter-faults.yaml", nil))
+	known.BugByChance(t, 204, only(t, play(t, "quarter-faults.yaml", nil), ofCalls+"|"+ofWaits))
 }
 
 func TestKnownAThinTargetAndADisasterMeetTheirBounds(t *testing.T) {
 	needProcessors(t, 32)
-	known.BugByChance(t, 95, errors.Join(play(t, "thin-target.yaml", nil), play(t, "disaster.yaml", nil)))
+	known.BugByChance(t, 95, errors.Join(only(t, play(t, "thin-target.yaml", nil), ofCalls), only(t, play(t, "disaster.yaml", nil), ofCalls)))
+}
+
+// only returns the failures that are a bug's symptoms, by the names of their bounds and promises. Any other fails the test.
+func only(t *testing.T, r *check.Report, symptoms string) error {
+	t.Helper()
+	shown, others := divide(r, symptoms)
+	if len(others) > 0 {
+		t.Fatalf("this is not the known bug: %s", strings.Join(others, "; "))
+	}
+	if len(shown) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(shown, "; "))
 }

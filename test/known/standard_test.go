@@ -10,22 +10,22 @@ import (
 
 func TestKnownTheStandardStormMeetsItsBounds(t *testing.T) {
 	needProcessors(t, 16)
-	known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil))
+	known.BugByChance(t, 515, only(t, play(t, "standard-storm.yaml", nil), `voice_gap_ms\.\w+`))
 }
 
 func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {
 	needProcessors(t, 16)
-	known.BugByChance(t, 671, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"))
+	known.BugByChance(t, 671, only(t, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"), ofWaits+`|voice_gap_ms\.\w+`))
 }
 
 // requireStandardCalls plays events against 800 standard UEs, none of whose calls may drop.
 func requireStandardCalls(t *testing.T, events string) {
 	t.Helper()
 	needProcessors(t, 4)
-	err := play(t, "standard-storm.yaml", nil, "--set", "phones.gulf.count=800", "--set", "federation.lease=10s",
+	r := play(t, "standard-storm.yaml", nil, "--set", "phones.gulf.count=800", "--set", "federation.lease=10s",
 		"--set", "events="+events, "--set", "expect={calls.dropped: {max: 0}}")
-	if err != nil {
-		t.Fatal(err)
+	if !r.Passed {
+		t.Fatal(r.Failures)
 	}
 }
 

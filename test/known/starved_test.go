@@ -4,7 +4,6 @@ package known_test
 
 import (
 	"bufio"
-	"errors"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -21,22 +20,19 @@ import (
 )
 
 func TestKnownAStarvedShardKeepsItsCallsAndPromises(t *testing.T) {
-	known.BugByChance(t, 95, playStarved(t, "starved-shard.yaml", "plane-2.", 4))
+	known.BugByChance(t, 95, only(t, playStarved(t, "starved-shard.yaml", "plane-2.", 4), ofCalls))
 }
 
 func TestKnownAStarvedEdgeKeepsItsCallsAndPromises(t *testing.T) {
-	known.BugByChance(t, 792, playStarved(t, "starved-edge.yaml", "edge-plane-3.", 5))
+	known.BugByChance(t, 792, only(t, playStarved(t, "starved-edge.yaml", "edge-plane-3.", 5), ofCalls))
 }
 
-// playStarved runs a scenario, and returns why it did not pass. Once its clock has started, the processes whose names
+// playStarved runs a scenario, and returns its report. Once its clock has started, the processes whose names
 // begin so share one processor with that many busy loops. The other processes have the other processors.
-func playStarved(t *testing.T, scenario, names string, rivals int) error {
+func playStarved(t *testing.T, scenario, names string, rivals int) *check.Report {
 	t.Helper()
 	needProcessors(t, 5)
-	baton, out := filepath.Join(t.TempDir(), "baton"), t.TempDir()
-	if said, err := exec.Command("go", "build", "-o", baton, "baton/cmd/baton").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, said)
-	}
+	baton, out := build(t), t.TempDir()
 	processor := strconv.Itoa(setAsideAProcessor(t))
 	run := exec.CommandContext(t.Context(), baton, "lab", "run", filepath.Join("testdata", scenario), "--out", out)
 	said, err := run.StdoutPipe()
@@ -56,13 +52,10 @@ func playStarved(t *testing.T, scenario, names string, rivals int) error {
 	}
 	ended := run.Wait()
 	report, err := check.ReadReport(out)
-	switch {
-	case err != nil || starved == 0:
+	if err != nil || starved == 0 {
 		t.Fatalf("the run ended (%v) with %d processes starved: %v", ended, starved, err)
-	case !report.Passed:
-		return errors.New(strings.Join(report.Failures, "; "))
 	}
-	return nil
+	return report
 }
 
 // setAsideAProcessor keeps the processes that the test starts off one processor, and returns it. The thread ends with the test.

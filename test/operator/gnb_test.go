@@ -166,7 +166,11 @@ func (s *site) shows(pattern string) {
 
 func (s *site) edgeMetrics(edge int) string {
 	t := s.topology()
-	answer, err := http.Get("http://" + deploy.ProbeAddress(t.Node(t.Edges()[edge])) + "/metrics")
+	serving := t.Edges()[edge]
+	if s.roleOf(t.NodeName(serving)) == "mirror" {
+		serving = t.Partner(serving)
+	}
+	answer, err := http.Get("http://" + deploy.ProbeAddress(t.Node(serving)) + "/metrics")
 	must(s.t, err)
 	text, err := io.ReadAll(answer.Body)
 	must(s.t, errors.Join(err, answer.Body.Close()))

@@ -55,6 +55,9 @@ func TestAnEdgeOfTheLastReleaseGoesForwardAndBackUnderCalls(t *testing.T) {
 				s.says(0, fmt.Sprintf("Restarted %d ", 1+len(flags)), "upgrade", "--to", to, "--wait", "20s", "edge-1")
 			}
 			c.talk()
+			if len(flags) > 0 {
+				s.paired()
+			}
 			s.requireUnseen(a, g)
 			c.checkSessionsKept()
 			c.awaitExactBills()
