@@ -128,7 +128,7 @@ func TestFramesThatReachTheOldGNBLateAreNeitherHeardNorBilled(t *testing.T) {
 }
 
 // Bug 2547. The frame waits among the source's messages, and the last state does not. The target spends the rest of the credit meanwhile.
-func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
+func TestAUEKeepsTheCreditOfAForwardedFrameThatComesAfterTheRestIsSpent(t *testing.T) {
 	behind := func(r *rig) func() { return r.starve(r.b) }
 	silent := func(r *rig) func() {
 		r.a.blindUntil = r.Now().Add(20 * ms)
@@ -155,8 +155,10 @@ func TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst(t *testing.T) {
 				r.sendDown(p, address, true)
 			}
 			r.Await(c.late+second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
-			r.require(len(p.down.heard) == 20, "it has heard %d frames", len(p.down.heard))
+			r.wait(c.late)
 			r.requireBilledAsHeard(p)
+			left := r.atHome(p).BalanceBytes
+			r.require(len(p.down.heard) >= 19 && left == int64(20-len(p.down.heard))*88, "it has heard %d frames, and has %d bytes left", len(p.down.heard), left)
 		})
 	}
 }

@@ -35,8 +35,8 @@ func misbilled(t *testing.T, least, most int, fault func(r *rig, p *phone)) {
 	}
 }
 
-// Bug 892. The next process cannot tell this from a gNB that had stalled, and answered while there was no edge to hear it.
-func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost(t *testing.T) {
+// Bugs 892 and 3144. The next process cannot know whether the last three requests had left.
+func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor80msAtMost(t *testing.T) {
 	cutAndRestart := func(lasts time.Duration) func(r *rig, p *phone) {
 		return func(r *rig, p *phone) {
 			r.a1.dead = true
@@ -47,7 +47,8 @@ func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost(t *testing.T) {
 			r.a.resume()
 		}
 	}
-	t.Run("before its path is down", func(t *testing.T) { misbilled(t, 0, packetsIn(590*ms), cutAndRestart(590*ms)) })
+	t.Run("as it begins", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(80*ms), cutAndRestart(60*ms)) })
+	t.Run("before its path is down", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(100*ms)) })
 	t.Run("after", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(710*ms)) })
 }
 

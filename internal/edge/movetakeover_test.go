@@ -98,18 +98,15 @@ func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %+v", kind.name, o), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, federation.Access{}, nil)
-				taken, forwarded := map[*phone]uint64{}, map[*phone]uint64{}
-				r.a1.forwarded = func(packet []byte) { forwarded[r.phoneIn(packet)] += uint64(len(packet)) }
 				for _, c := range []*cell{r.a1, kind.to(r)} {
 					c.Forwards, c.Direct = kind.forwards, kind.direct
-					c.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) { taken[r.phoneIn(packet)] += uint64(len(packet)) }
 				}
 				turn := 1
 				for r.moveThroughAnOutage(kind, o, turn) {
 					turn++
 				}
 				r.require(turn > 5, "it takes only %d turns", turn)
-				r.requireBilledAsTaken(taken, forwarded, o, kind.balance)
+				r.requireNoUnheardByteBilled(kind.forwards && o.source && o.lasts > 0, kind.balance)
 				r.requireNoLeak()
 			})
 		}
@@ -176,17 +173,15 @@ func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struc
 	return struck
 }
 
-// requireBilledAsTaken demands that each bill is exactly what gNBs took. The UE has heard all of that, but for what was forwarded into an outage.
-func (r *rig) requireBilledAsTaken(taken, forwarded map[*phone]uint64, o outage, balance uint64) {
-	const held = 10 * 88 // by the source's gNB at the command: 40 ms of slow N3, and a round
+// requireNoUnheardByteBilled demands that each bill is exactly what its UE has heard. A source that may have missed forwarded packets
+// bills none that were unproven then.
+func (r *rig) requireNoUnheardByteBilled(mayHaveMissed bool, balance uint64) {
+	const unproven = 10 * 88 // at the source's gNB at the command: 40 ms of slow N3, and a round
 	billed := r.finalBills()
 	for i, p := range r.phones {
-		up, down, most := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88
-		if r.a1.Forwards && !r.a1.Direct && o.lasts > 0 {
-			most += min(forwarded[p], held)
-		}
-		r.require(up == p.up.bytes && down == taken[p] && down <= most,
-			"after turn %d the UE is billed %v, for %d up and %d down, of which it has heard %d packets", i+1, billed[p.IMSI], p.up.bytes, taken[p], len(p.down.heard))
+		up, down, heard := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88
+		r.require(up == p.up.bytes && (down == heard || mayHaveMissed && down < heard && down+unproven >= heard),
+			"after turn %d the UE is billed %v, for %d up and %d down", i+1, billed[p.IMSI], p.up.bytes, heard)
 		left := r.atHome(p).BalanceBytes
 		r.require(balance == 0 || left == int64(balance-up-down), "after turn %d the UE has %d bytes left, and is billed %v", i+1, left, billed[p.IMSI])
 	}

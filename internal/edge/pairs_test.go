@@ -56,6 +56,9 @@ func TestAHandoverOutlivesEachFaultOfEitherPair(t *testing.T) {
 			r.a1.Forwards, r.b1.Forwards = random.IntN(2) == 0, random.IntN(2) == 0
 			p := r.served(r.a1)
 			hangUp := r.call(p)
+			if r.b1.Forwards { // a source's successor may have missed a frame that came back, and takes the unproven one for that
+				r.a.pair.unbilled[p] += 88
+			}
 			for n, to := range []*cell{r.b1, r.a1} {
 				r.wait(pairtest.Settled + time.Duration(random.IntN(20))*ms)
 				r.After(time.Duration(random.IntN(70_000))*time.Microsecond, func() { r.a.pair.strike(fault, random.IntN(5)) })
@@ -138,13 +141,15 @@ func TestATakeoverLeavesOnePieceOfABacklogUnbilled(t *testing.T) {
 func TestADeposedMemberSaysWhetherItsLastPieceLeft(t *testing.T) {
 	for name, c := range map[string]struct {
 		sent, unbilled bool
+		twoMachines    bool
 		pause          time.Duration
 		meanwhile      func(*rig, *phone)
 	}{
-		"it has":                      {sent: true, pause: second},
-		"it has not":                  {pause: second},
-		"the word comes too late":     {sent: true, pause: 3 * second, unbilled: true},
-		"the UE is handed over first": {sent: true, pause: second, unbilled: true, meanwhile: func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) }},
+		"it has":                              {sent: true, pause: second},
+		"it has not":                          {pause: second},
+		"N3 may have been cut at its machine": {sent: true, pause: second, twoMachines: true, unbilled: true},
+		"the word comes too late":             {sent: true, pause: 3 * second, unbilled: true},
+		"the UE is handed over first":         {sent: true, pause: second, unbilled: true, meanwhile: func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) }},
 		"the successor restarts first": {sent: true, pause: second, unbilled: true, meanwhile: func(r *rig, _ *phone) {
 			r.a.pair.latest.machine.Kill(5 * ms)
 		}},
@@ -156,6 +161,7 @@ func TestADeposedMemberSaysWhetherItsLastPieceLeft(t *testing.T) {
 			hangUp := r.call(p)
 			r.wait(second + 15*ms)
 			pair, before := r.a.pair, p.down.bytes
+			pair.onOneMachine = !c.twoMachines
 			active, mirror := pair.Paired()
 			pair.OnStep = func(m *pairtest.Machine) {
 				if m == active && mirror.Store.Len(records.Deliveries) > 0 && (p.down.bytes > before) == c.sent {
@@ -188,7 +194,7 @@ func TestAPieceThatAMemberSentIntoACutIsNotBilled(t *testing.T) {
 	r.wait(second)
 	pair, before := r.a.pair, len(r.onN3)
 	active, mirror := pair.Paired()
-	r.a1.dead = true
+	r.a1.dead, pair.onOneMachine = true, true
 	pair.OnStep = func(m *pairtest.Machine) {
 		if m == active && len(r.onN3) > before {
 			pair.OnStep = nil

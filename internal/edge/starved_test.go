@@ -116,17 +116,7 @@ var starvedStories = []story{
 		r.ping(p)
 		r.wait(3 * second)
 	}},
-	{"an answer on N3 that the edge's own socket has dropped is no evidence of loss", func(r *rig) { // bug 2260
-		p := r.served(r.a1)
-		r.download(p, 4*second)
-		r.a1.noEcho, r.a1.mute = true, true
-		r.trickle(p, 100*ms)
-		r.a.N3Overflowed()
-		r.a1.noEcho, r.a1.mute = false, false
-		r.download(p, second)
-		r.requireExactBills()
-	}},
-	{"nor is one that still waits there", func(r *rig) { // bug 2260
+	{"an answer that still waits in the edge's own socket is no evidence of loss", func(r *rig) { // bug 2260
 		const behind = 900 * ms
 		p := r.served(r.a1)
 		r.download(p, 4*second)

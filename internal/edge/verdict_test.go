@@ -131,7 +131,7 @@ func TestAVerdictOutlivesARestartOfEitherEdge(t *testing.T) {
 	bothTerms(t, func(r *rig, terms admin.Subscriber) { restart(r, r.b1, r.handedOverBeforeAnAnswer(terms)) })
 	bothTerms(t, func(r *rig, terms admin.Subscriber) {
 		p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
-		r.a1.mute = true // its answers are lost with the process
+		r.a1.echoesAt = r.Now().Add(400 * ms) // its answers reach the next process
 		restart(r, r.a1, r.handOverInADownload(p))
 	})
 }
