@@ -37,6 +37,9 @@ type cell struct {
 
 	forwarded func(packet []byte) // if set, it is shown each packet that the gNB forwards in a handover
 
+	buffered []func() // unless it is nil, each packet waits here as behind a full radio
+	repeats  bool     // all that it sends on N3 comes twice
+
 	reading      []byte // the packet that it is being given, or nil
 	emptyPackets int    // that it has been sent
 }
@@ -63,6 +66,8 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 			if delay, passes := c.filter(); passes {
 				r.After(delay, func() { c.GNB.N3(from, datagram) })
 			}
+		case c.buffered != nil && m.Type == gtpu.GPDU && len(m.Payload) > 0:
+			c.buffered = append(c.buffered, func() { c.read(from, datagram) })
 		case r.Now() < c.echoesAt && m.Type == gtpu.EchoRequest:
 			r.After(c.echoesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		case r.Now() < c.wakesAt:
@@ -143,8 +148,15 @@ func (l link) N3(to netip.Addr, datagram []byte) {
 		l.site.r.turnedAway[string(l.reading)] = true
 		p.refusedAt = append(p.refusedAt, l.site.r.onN3[string(l.reading)])
 	}
+	if r := l.site.r; m.Type == gtpu.GPDU && m.TEID&gtpu.Forwarding != 0 && r.cells[to] == nil && r.onN3[string(m.Payload)] != 0 && !r.turnedAway[string(m.Payload)] {
+		r.phoneIn(m.Payload).down.bytes -= uint64(len(m.Payload))
+		r.turnedAway[string(m.Payload)] = true
+	}
 	if m.Type == gtpu.EchoResponse && l.number != nil {
 		binary.BigEndian.PutUint16(datagram[8:], l.number(m.Sequence))
 	}
 	l.site.r.carry(l.address, to, datagram)
+	if l.repeats {
+		l.site.r.carry(l.address, to, slices.Clone(datagram))
+	}
 }

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	bin "encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -181,22 +180,6 @@ func (c *standardCalls) listen() (longest func() time.Duration) {
 	}
 }
 
-// takenBy notes, by UE, the copies of each frame that the gNBs take from their edges. A UE pays for those, though one that
-// reaches a gNB just as the UE leaves it may never be heard.
-func (c *standardCalls) takenBy(towers [2]*tower) (taken []map[uint32]int) {
-	for range c.ues {
-		taken = append(taken, map[uint32]int{})
-	}
-	c.loop.Do(func() {
-		for _, g := range towers {
-			g.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) {
-				taken[slices.Index(c.addresses, netip.AddrFrom4([4]byte(packet[16:])))][bin.BigEndian.Uint32(packet[28:])]++
-			}
-		}
-	})
-	return taken
-}
-
 // shuttle hands every second UE to and fro between two gNBs. The function that it returns waits until each has made two more handovers.
 func (c *standardCalls) shuttle(towers [2]*tower) (goOn func()) {
 	var next func(turn int)
@@ -231,7 +214,6 @@ func TestAPairsAddressesMoveWhenAMachineDiesPausesOrIsCutOff(t *testing.T) {
 	towers := [2]*tower{a.tower(1), a.tower(2)}
 	a.loop.Do(func() { towers[0].Forwards, towers[1].Forwards = true, true })
 	c := a.calls(40, towers[0])
-	taken := c.takenBy(towers)
 	c.talk()
 	longestSilence, handoversGoOn := c.listen(), c.shuttle(towers)
 
@@ -275,7 +257,7 @@ func TestAPairsAddressesMoveWhenAMachineDiesPausesOrIsCutOff(t *testing.T) {
 				}
 			}
 		}
-		c.heard, c.unbilledFrames = taken, r.takeovers()
+		c.unbilledFrames = r.takeovers()
 	})
 	c.awaitExactBills()
 	a.loop.Do(func() { must(t, errors.Join(towers[0].ended, towers[1].ended)) })

@@ -55,7 +55,7 @@ type GNB struct {
 	MostSessions int
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
 	OnDownlink func(u *UE, qfi uint8, packet []byte)
-	// OnStray, unless it is nil, follows that for a UE that has left. It takes its place in a conditional handover, and for voice that is handed back to the edge.
+	// OnStray, unless it is nil, follows that for a UE that has left. It takes its place in a conditional handover, and for whatever is forwarded.
 	OnStray func(packet []byte)
 	// OnAssociationLost, unless it is nil, is called when an association that it has dialled ends.
 	OnAssociationLost func()

@@ -125,7 +125,7 @@ func (b *bearer) downlink(teid uint32, qfi uint8, packet []byte) {
 	}
 	left := r.move != nil && r.move.forward != nil
 	switch {
-	case left && r.move.conditional && r.gnb.OnStray != nil:
+	case left && (r.move.conditional || r.move.lists(b, qfi)) && r.gnb.OnStray != nil:
 	case left && r.move.handsBack(b, qfi): // it is delivered only when the target takes it
 	case r.gnb.OnDownlink != nil:
 		r.gnb.OnDownlink(r.ue, qfi, packet)
