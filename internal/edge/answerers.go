@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"baton/internal/edge/n2"
 	"baton/internal/edge/records"
 )
 
@@ -12,10 +13,15 @@ import (
 // The list of names.go has those gNBs too, and outlasts the machine's restart.
 //
 //	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8), whether by Echo(1),
-//	the requests that have been made(8), the rounds that are in doubt(8)
+//	the requests that have been made(8), the rounds that are in doubt(8), whether its path is up all the same(1), its lostRounds(16 each)
+//
+// Release 0.8.0 neither reads nor writes the last two.
 type answerers struct{ *records.Store }
 
-const answererBytes = 33
+const (
+	isUpAt, lostAt = 33, 34
+	answererBytes  = lostAt + 16*len(lostRounds{})
+)
 
 // entryFor returns the start of the record that a gNB would have now. It is never zero.
 func entryFor(g *gnb) uint64 {
@@ -41,10 +47,18 @@ func (a answerers) put(g *gnb, entry uint64) {
 		record[16] = 1
 	}
 	binary.BigEndian.PutUint64(record[17:], g.path.numbered+g.path.Asked)
-	if p := &g.path; p.down && p.owes() || p.Settled < p.doubted {
+	p, used := &g.path, lostAt
+	if p.isInDoubt() {
 		binary.BigEndian.PutUint64(record[25:], p.Asked+1-p.Settled)
 	}
-	a.Put(records.Answerer, uint64(g.ID), record[:])
+	if !p.down {
+		record[isUpAt] = 1
+	}
+	for i := 0; i < len(p.lost) && p.lost[i].upTo != 0; i, used = i+1, used+16 {
+		binary.BigEndian.PutUint64(record[used:], p.lost[i].after)
+		binary.BigEndian.PutUint64(record[used+8:], p.lost[i].upTo)
+	}
+	a.Put(records.Answerer, uint64(g.ID), record[:used])
 }
 
 // has reports whether a gNB has answered under its present name.
@@ -61,9 +75,23 @@ func (a answerers) noteRounds(g *gnb) {
 }
 
 // recall tells a new process's gNB what its record says. It returns how many rounds were in doubt.
-func (a answerers) recall(g *gnb) (doubted uint64) {
+func (a answerers) recall(g *gnb) (doubted uint64, wasDown bool) {
 	p, record := &g.path, a.recordOf(g)
 	p.Answers, p.echoes = a.entryOf(g) != 0, record[16] != 0
 	p.Before, p.numbered = binary.BigEndian.Uint64(record[8:]), binary.BigEndian.Uint64(record[17:])
-	return binary.BigEndian.Uint64(record[25:])
+	for i := range p.lost {
+		p.lost[i] = span{binary.BigEndian.Uint64(record[lostAt+16*i:]), binary.BigEndian.Uint64(record[lostAt+16*i+8:])}
+	}
+	return binary.BigEndian.Uint64(record[25:]), record[isUpAt] == 0
+}
+
+// settledAt returns how many rounds have been settled at each gNB of which something holds.
+func (a answerers) settledAt(which func(n2.GNBID) bool) map[uint32]uint64 {
+	settled := map[uint32]uint64{}
+	for id, record := range a.All(records.Answerer) {
+		if which(n2.GNBID(id)) && len(record) >= isUpAt {
+			settled[uint32(id)] = binary.BigEndian.Uint64(record[8:])
+		}
+	}
+	return settled
 }

@@ -60,7 +60,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 		return
 	}
 	c := e.newConnection(g, u)
-	c.secured, c.forwardedDirectly = true, request.direct
+	c.secured = true
 	u.arrival = &arrival{conn: c}
 	e.hurryFor(u)
 	e.awaitArrival(u)
@@ -91,7 +91,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	ready := &readyNote{notAdmitted: c.notAdmitted, container: m.Container, noPlace: e.isRefused(u) && u.departure == nil}
 	for n := range taken.All() {
 		e.setDownlink(c, n, found[n].Downlink, found[n].Flows)
-		if f := e.takeForwarding(c, n, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
+		if f := e.takeForwarding(c, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
 			ready.forwarding = append(ready.forwarding, n2.SessionForwarding{ID: found[n].ID, Forwarding: f})
 		}
 	}
@@ -151,7 +151,6 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	c, crossed := u.arrival.conn, u.arrival.crossed
 	u.arrival = nil
 	e.stop(&c.timer)
-	e.endInflowIn(c, forwardedWithin)
 	u.security.hopped()
 	local := u.departure != nil
 	if local {

@@ -48,7 +48,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 			e.noteShed(c.ue, d.Data)
 			continue
 		}
-		e.takeN3(now, d.From, d.Data, found[i])
+		e.takeN3(now, &batch[i], found[i])
 		if c := found[i]; c != nil && c.ue != nil && e.isLate(d.Waited, patience) {
 			c.ue.voice.sparedUp = now
 			e.thinUplink(c.ue, n2.TEID(gtpu.TEIDOf(d.Data)))

@@ -3,6 +3,7 @@ package edge
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
@@ -17,6 +18,7 @@ type connection struct {
 	ue      *ue
 	phone   proxy.UE // whose uplink its tunnels take. It outlasts ue, for packets that a handover's source sends late.
 	xn      *xnSwitch
+	sentAt  mono.Time // its last packet of downlink
 	tunnels tunnels
 
 	n2.IDs
@@ -51,9 +53,6 @@ type connection struct {
 	handedOver bool        // its UE has reached a handover's target
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
-	inflow     *inflow     // there, while some may come
-	// forwardedDirectly says that they come there straight from the source's gNB.
-	forwardedDirectly bool
 
 	touched bool // its record may have changed
 	closed  bool
@@ -123,8 +122,6 @@ func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
-	case c.mayBeForwardedMore(): // it has paid for what is still to be forwarded. Its other downlink goes on meanwhile.
-		e.after(&c.releaseAt, lastPacketWait, func() { e.releaseRequested(c, cause) })
 	case e.isTalking(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
 		e.releaseIfQuiet(c)
 		e.steer(u)
@@ -191,7 +188,6 @@ func (e *Edge) closed(c *connection) {
 	e.pathSwitcher.releaseAtSource(c)
 	e.part(c)
 	e.closeRelay(c)
-	e.endInflow(c)
 	if c.handedOver {
 		e.after(&c.timer, lateUplinkWait, func() { e.closeTunnels(c, session.AllNetworks) })
 	} else {

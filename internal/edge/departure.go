@@ -89,13 +89,13 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
 	e.hurryFor(u)
-	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
+	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding && edge == e.self}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
 	if u.lentTo == 0 { // or its last target may have it, and has left out no more counts
 		u.security.probes = 0
 	}
-	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container, direct: m.DirectForwarding}
+	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container, direct: u.departure.direct}
 	if u.departure.local {
 		e.prepare(u, request)
 		return
@@ -276,7 +276,6 @@ func (e *Edge) leaveSource(u *ue) {
 	if c == nil {
 		return
 	}
-	c.noteLastFrame()
 	u.conn, c.ue = nil, nil
 	e.drain(c)
 }

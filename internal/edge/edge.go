@@ -76,7 +76,9 @@ type Edge struct {
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
 	byDownlink   map[n2.Tunnel]*connection
-	byForwarding map[n2.Tunnel]*connection // those that have been sent forwarded packets
+	unlisted     map[uint32]uint64 // see settledAtUnlisted
+	missedN3     bool              // see MissedN3
+	headsRead    int               // of inherited connections, which a test holds to a quota
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
 	bySubscriber map[session.IMSI]*ue // see successors.go
@@ -146,7 +148,6 @@ func blank(cfg mesh.Config, out Output) *Edge {
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
-		byForwarding: map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
 		missedAt:     map[session.NodeID]mono.Time{},
 		dormants:     map[session.ID]*dormant{},
@@ -168,6 +169,7 @@ func blank(cfg mesh.Config, out Output) *Edge {
 func (e *Edge) setProxy(p *proxy.Proxy, t *federation.Topology) {
 	e.proxy, e.answerers = p, answerers{p.Records()}
 	p.SetOutline(e.appendOutline)
+	p.OnRedeliver(e.redeliver)
 	e.configure(t)
 }
 

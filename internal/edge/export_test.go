@@ -245,3 +245,6 @@ func (s *Lanes) RefuseAll(now mono.Time) {
 		}
 	})
 }
+
+// HeadsRead counts the readings of inherited connections' records.
+func (s *Lanes) HeadsRead() int { return sum(s, func(e *Edge) int { return e.headsRead }) }

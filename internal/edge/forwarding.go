@@ -2,46 +2,46 @@ package edge
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"time"
 
-	"baton/internal/base/mono"
-	"baton/internal/base/wire"
+	"baton/internal/base/udp"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
-// Data forwarding (TS 38.300 9.2.3.2.3). The source gNB sends the downlink that it has not delivered to the target gNB:
-// straight there if it says that it can, and otherwise through the edges. Those packets were billed when they were first
-// sent on N3, and are not billed again. An end marker follows the last, so that the target knows when to start on new ones.
+// Data forwarding (TS 38.300 9.2.3.2.3). The source gNB hands back the downlink that it has not delivered, and the edges send that after
+// the UE: see phone/handedback.go. An end marker follows the last, so that the target gNB knows when to start on new ones.
+// Only two gNBs of one edge may forward directly. Between edges, nothing could then keep a late packet of the old epoch from the UE.
 //
 // A target gNB may decline that for the voice flow, whose new frames would wait for the marker. But only the source gNB knows which
 // frames came too late for the UE. So the source edge asks it for those too, and they go to the target gNB as new ones.
 
 // relay is the way from a source connection to the target side, from HandoverCommand until that connection is closed.
 type relay struct {
-	isLocal   bool // the target is this edge's; otherwise the proxy knows the way
-	forwards  bool
-	tunnels   []relayed
-	lastFrame mono.Time // when that was counted for its UE
+	isLocal  bool // the target is this edge's; otherwise the proxy knows the way
+	forwards bool
+	tunnels  []relayed
 }
 
 // relayed joins a tunnel that ends at this edge to one that ends at the target gNB.
 type relayed struct {
 	here, there n2.TEID
 	ended       bool
-	voiceApart  bool            // the target gNB takes no voice there
-	network     session.Network // if so
+	voiceApart  bool // the target gNB takes no voice there
+	network     session.Network
+	queued      bool // some of its packets have taken the bulk lane, so its end marker must
 }
 
 // drainWait is how long a source gNB is left to forward, once its UE has reached the target.
 const drainWait = 500 * time.Millisecond
 
 // takeForwarding notes the forwarding tunnels that a target gNB offers, and returns those that end at its listed address.
-func (e *Edge) takeForwarding(c *connection, n session.Network, offered n2.Forwarding) (taken n2.Forwarding) {
+func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Forwarding) {
 	take := func(t n2.Tunnel) bool {
 		if t.Addr != c.gnb.tunnel.Addr() {
 			return false
@@ -51,7 +51,6 @@ func (e *Edge) takeForwarding(c *connection, n session.Network, offered n2.Forwa
 	}
 	if take(offered.Tunnel) {
 		taken.Tunnel, taken.Flows = offered.Tunnel, offered.Flows
-		c.awaitForwarded(n, offered.Tunnel)
 	}
 	for _, d := range offered.DRBs {
 		if take(d.Tunnel) {
@@ -68,23 +67,25 @@ func (e *Edge) openRelay(c *connection, u *ue, sessions []n2.SessionForwarding) 
 	if u.departure.direct {
 		return sessions
 	}
-	through := func(t n2.Tunnel) n2.Tunnel {
+	through := func(t n2.Tunnel, n session.Network) n2.Tunnel {
 		here := e.newTEID(c, gtpu.Forwarding)
-		r.tunnels = append(r.tunnels, relayed{here: here, there: t.TEID})
+		r.tunnels = append(r.tunnels, relayed{here: here, there: t.TEID, network: n})
 		return n2.Tunnel{Addr: e.network.n3, TEID: here}
 	}
 	for s := range sessions {
 		f := &sessions[s]
+		n, known := u.sessions.find(f.ID)
+		if !known {
+			n = session.Internet
+		}
 		if f.Tunnel.Exists() {
-			f.Tunnel = through(f.Tunnel)
-			n, known := u.sessions.find(f.ID)
+			f.Tunnel = through(f.Tunnel, n)
 			if known && c.tunnels[n].flows.Has(n2.VoiceFlow) && !f.Flows.Has(n2.VoiceFlow) && len(f.DRBs) == 0 {
-				t := &r.tunnels[len(r.tunnels)-1]
-				f.Flows, t.voiceApart, t.network = f.Flows.With(n2.VoiceFlow), true, n
+				f.Flows, r.tunnels[len(r.tunnels)-1].voiceApart = f.Flows.With(n2.VoiceFlow), true
 			}
 		}
 		for i := range f.DRBs {
-			f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel)
+			f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel, n)
 		}
 	}
 	return sessions
@@ -123,23 +124,31 @@ func (e *Edge) closeRelay(c *connection) {
 }
 
 // relayForwarded takes a packet or an end marker on one of a source connection's forwarding tunnels.
-func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, datagram []byte) {
-	if from != c.gnb.tunnel.Addr() {
+func (e *Edge) relayForwarded(c *connection, d *udp.Datagram, m gtpu.Message) {
+	if d.From.Addr() != c.gnb.tunnel.Addr() {
 		e.counters[WrongPeers]++
 		return
 	}
 	tunnels := c.relay.tunnels
 	t := &tunnels[slices.IndexFunc(tunnels, func(t relayed) bool { return t.here == n2.TEID(m.TEID) })]
-	isFrame := m.Type == gtpu.GPDU && n2.QFI(m.QFI) == n2.VoiceFlow
-	if isFrame && e.isStale(c) && e.writeOffPacket(c.gnb, c.phone, m.Payload) {
-		return
-	}
-	var note wire.Coder = &forwardedNote{teid: t.there, datagram: datagram}
-	if isFrame && t.voiceApart {
-		note = &missedNote{t.network, m.Payload}
-	}
-	if !e.noteTarget(c, note) && m.Type == gtpu.GPDU {
-		e.writeOffPacket(c.gnb, c.phone, m.Payload)
+	packet, isVoice := session.Packet(m.Payload), n2.QFI(m.QFI) == n2.VoiceFlow
+	switch {
+	case m.Type != gtpu.GPDU:
+		e.relayWhole(c, t, d.Data)
+	case e.isStale(c, isVoice, d.Waited) && e.writeOffPacket(c.gnb, c.phone, packet):
+	case e.topology.AtLevel(level.V7) && !m.Numbered && packet.Valid():
+		h := &phone.HandedBack{Network: t.network, Voice: isVoice, Billed: !e.writeOffPacket(c.gnb, c.phone, packet), Packet: packet}
+		h.From, _ = e.topology.Allocated(packet.Source())
+		e.proxy.HandBack(e.now, c.phone, h, c.relay.isLocal)
+	case isVoice && t.voiceApart:
+		if !e.noteTarget(c, &missedNote{t.network, packet}) {
+			e.writeOffPacket(c.gnb, c.phone, packet)
+		}
+	default:
+		t.queued = e.topology.AtLevel(level.V7) && !c.relay.isLocal && (t.queued || !isVoice)
+		if !e.relayWhole(c, t, d.Data) {
+			e.writeOffPacket(c.gnb, c.phone, packet)
+		}
 	}
 	if m.Type != gtpu.EndMarker || t.ended {
 		return
@@ -151,17 +160,27 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 	}
 }
 
-// writeOffLeavers follows the loss of datagrams that may have been forwarded packets. Nothing tells which unproven ones those were.
-func (e *Edge) writeOffLeavers() {
+// relayWhole passes a datagram on as it is, and reports whether it could.
+func (e *Edge) relayWhole(c *connection, t *relayed, datagram []byte) bool {
+	note := &forwardedNote{teid: t.there, datagram: datagram}
+	if t.queued {
+		return e.proxy.TellLater(e.now, c.phone, notes.Append(nil, note))
+	}
+	return e.noteTarget(c, note)
+}
+
+// N3Overflowed says that the edge's own socket has dropped some gtpu.Evidence, before any later one is given to FromGNBs.
+// That may have been forwarded packets. If it was an answer, its request counts as lost.
+func (e *Edge) N3Overflowed() {
 	var sources []*connection
 	for _, c := range e.byDownlink {
-		if c.handedOver || c.relay != nil && len(c.relay.tunnels) > 0 {
+		if c.mayHandBack() {
 			sources = append(sources, c)
 		}
 	}
 	slices.SortFunc(sources, func(a, b *connection) int { return cmp.Compare(a.AMF, b.AMF) })
 	for _, c := range sources {
-		e.proxy.WriteOff(e.now, c.phone, &c.gnb.path.Path, c.gnb.path.usedIn)
+		e.writeOffLeaver(c)
 	}
 	for _, g := range e.gnbs {
 		for _, t := range g.path.former {
@@ -170,14 +189,20 @@ func (e *Edge) writeOffLeavers() {
 	}
 }
 
-// A frame that comes back staleAfter after the last was counted may have reached the old gNB after the target had gone on, since
-// that is 100 ms after the UE has left, and the edge counts frames for seenWithin of those. Nobody could play it by then.
+func (c *connection) mayHandBack() bool {
+	return c.handedOver || c.relay != nil && len(c.relay.tunnels) > 0
+}
+
+// A packet that comes back staleAfter after the last was counted may have reached the old gNB after the target had gone on, since
+// that is 100 ms after the UE has left, and the edge counts packets for seenWithin of those. A successor cannot know when that was.
 const staleAfter = 50 * time.Millisecond
 
-func (e *Edge) isStale(c *connection) bool {
-	c.noteLastFrame()
-	r := c.relay
-	return !r.isLocal && r.lastFrame != 0 && e.now.Sub(r.lastFrame) > staleAfter
+// isStale goes by a packet's arrival. A frame goes by the present, since nobody could play one that has waited long.
+func (e *Edge) isStale(c *connection, isVoice bool, waited time.Duration) bool {
+	if isVoice {
+		waited = 0
+	}
+	return !c.relay.isLocal && (c.sentAt == 0 || e.now.Sub(c.sentAt)-waited > staleAfter)
 }
 
 // writeOffPacket takes one that a gNB has handed back off the bill, and reports whether it has. The answer that would prove it comes
@@ -194,12 +219,6 @@ func (e *Edge) writeOffPacket(g *gnb, phone proxy.UE, packet session.Packet) boo
 func (e *Edge) forwardedInVain(g *gnb, m gtpu.Message) {
 	if i := slices.IndexFunc(g.path.closedRelays, func(r closedRelay) bool { return r.teid == n2.TEID(m.TEID) }); i >= 0 {
 		e.writeOffPacket(g, g.path.closedRelays[i].phone, m.Payload)
-	}
-}
-
-func (c *connection) noteLastFrame() {
-	if c.relay != nil && c.ue != nil {
-		c.relay.lastFrame = c.ue.voice.listened
 	}
 }
 

@@ -178,7 +178,7 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	conn := r.conn
 	r.connectionHead.Code(c)
 	wire.Int(c, &r.phone)
-	c.Flags(&r.awaitsGNB, &conn.guessedID, &conn.secured, &conn.settling, &conn.released, &conn.onlyUpdates, &conn.inactive, &conn.forwardedDirectly)
+	c.Flags(&r.awaitsGNB, &conn.guessedID, &conn.secured, &conn.settling, &conn.released, &conn.onlyUpdates, &conn.inactive, new(bool)) // the last is no longer used
 	wire.Int(c, &conn.inContext)
 	wire.Int(c, &conn.notAdmitted)
 	for n := range conn.establishing {

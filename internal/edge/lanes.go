@@ -159,6 +159,11 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 	s.now = now
 	s.front.Retain(now, store)
 	s.sharePaths()
+	for _, l := range s.lanes {
+		for i, g := range l.gnbs {
+			g.path.lost = s.front.gnbs[i].path.lost
+		}
+	}
 	var lefts [records.Lanes]int
 	s.Crew.Run(Restoring, len(s.lanes), 1, func(i int) { lefts[i] = s.rouse(s.lanes[i]).Retain(now, store.Lane(s.lanes[i].number)) })
 	s.meet()

@@ -160,6 +160,7 @@ func (s *Lanes) followPath(l *lane, g *gnb, led rounds) {
 func (e *Edge) writeOffInLanes(g *gnb, round uint64) {
 	for _, l := range e.ledLanes() {
 		if own := l.findGNB(n2.GNBID(g.ID)); own != nil {
+			own.path.lost = g.path.lost
 			e.whole.rouse(l).proxy.WriteOffAll(e.now, &own.path.Path, round)
 		}
 	}
@@ -275,9 +276,9 @@ func (s *Lanes) AwaitLastPiece() {
 	}
 }
 
-// SettleLastPiece is a Proxy's.
-func (s *Lanes) SettleLastPiece(now mono.Time, hasLeft bool) {
-	s.all(now, func(e *Edge) { e.proxy.SettleLastPiece(now, hasLeft) })
+// TakeBackExpired is a Proxy's.
+func (s *Lanes) TakeBackExpired(now mono.Time, labels []udp.Label) {
+	s.all(now, func(e *Edge) { e.proxy.TakeBackExpired(now, labels) })
 	s.meet()
 }
 

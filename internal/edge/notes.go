@@ -48,7 +48,7 @@ type forwardedNote struct {
 	datagram []byte
 }
 
-// missedNote carries a voice frame that the source gNB has forwarded, for the target gNB's ordinary tunnel.
+// missedNote carries a voice frame that the source gNB has forwarded, below level 7.
 type missedNote struct {
 	network session.Network
 	packet  []byte
@@ -199,8 +199,8 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 	case *smsAnswerNote:
 		e.smsf.takeSMSAnswerNote(u, note)
 	case *forwardedNote:
-		e.deliverForwarded(u.target(), note)
+		e.deliverForwarded(u, note)
 	case *missedNote:
-		e.deliverAsNew(u.target(), note.network, n2.VoiceFlow, note.packet)
+		e.deliverAsNew(u.target(), note.network, true, note.packet)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -18,13 +19,14 @@ import (
 
 // N3 takes a GTP-U datagram, which it may change, and does not keep.
 func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
-	e.takeN3(now, from, datagram, nil)
+	e.takeN3(now, &udp.Datagram{From: from, Data: datagram}, nil)
 }
 
 // takeN3 is given the connection that had the datagram's tunnel a moment ago, or nil.
-func (e *Edge) takeN3(now mono.Time, from netip.AddrPort, datagram []byte, c *connection) {
+func (e *Edge) takeN3(now mono.Time, d *udp.Datagram, c *connection) {
 	e.now = now
-	m, ok := gtpu.Parse(datagram)
+	from := d.From
+	m, ok := gtpu.Parse(d.Data)
 	if !ok {
 		e.counters[BadDatagrams]++
 		return
@@ -40,7 +42,7 @@ func (e *Edge) takeN3(now mono.Time, from netip.AddrPort, datagram []byte, c *co
 	}
 	switch {
 	case !isUplink:
-		e.relayForwarded(c, from.Addr(), m, datagram)
+		e.relayForwarded(c, d, m)
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
 		c.gnb.path.heardUplink = true
@@ -124,6 +126,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet
 		}
 	}
 	e.usePath(c.gnb)
+	c.sentAt = now
 	e.budget.current.carried++
 	e.counters[DownlinkPackets]++
 	e.counters[DownlinkBytes] += uint64(len(packet))
@@ -215,11 +218,7 @@ func (e *Edge) gnbAt(n3 netip.Addr) *gnb {
 
 // signalled takes a datagram that is for no tunnel. Only a listed gNB is answered, so the edge reflects nothing at others.
 func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
-	g := e.gnbAt(from.Addr())
-	if i := slices.IndexFunc(e.gnbs, func(g *gnb) bool { return g.tunnel == from }); i >= 0 {
-		g = e.gnbs[i] // of several at one address
-	}
-	switch {
+	switch g := e.gnbWith(from); {
 	case g == nil:
 		e.counters[WrongPeers]++
 	case m.Unsupported:

@@ -21,8 +21,8 @@ import (
 // A round is the packets between two requests. It is written off unless the gNB answers both. A gNB that had only stalled answers
 // every request, since they waited in its socket beside the packets. While its path is down, the proxy keeps its UEs' downlink.
 //
-// Invariant: a request counts as unanswered only when nothing but loss explains it. Its answer has had time to come out of order,
-// it is not in the edge's own socket and cannot have been dropped there, and the gNB has shown that it does not skip so many: see echolimit.go.
+// Invariant: a request counts as unanswered only when its answer has had time to come out of order,
+// is not in the edge's own socket, and the gNB has shown that it does not skip so many: see echolimit.go.
 //
 // A gNB that has never answered, or answers too few, has no rounds. All that it is sent is billed.
 const (
@@ -55,9 +55,9 @@ type path struct {
 	usedIn       uint64        // the round of the last packet
 	answeredIn   uint64        // the latest round whose request was answered, with none before it still awaited
 	latest       uint64        // the latest whose request was answered at all
-	overflowIn   uint64        // the latest whose answer the edge's own socket may have dropped
 	numbered     uint64        // how many requests earlier processes had made, whose answers may still come
 	doubted      uint64        // the last round of theirs that it has taken over, or zero
+	lost         lostRounds    // of those
 	early        []earlyAnswer // those beyond answeredIn, by round
 	former       []formerTunnel
 	orphans      orphans
@@ -152,31 +152,6 @@ func (e *Edge) endRoundNow(g *gnb) {
 		e.stop(&g.path.prover)
 		e.echo(g)
 	}
-}
-
-// reopenPath is a phone.Reopen. The last process may have read the answers that it waited for, so those packets count as sent just now.
-// If its path was down they keep their rounds, and only those answers can prove them.
-func (e *Edge) reopenPath(id uint32, earlier uint64) (_ *proxy.Path, round uint64) {
-	g := e.findGNB(n2.GNBID(id))
-	if g == nil || !g.path.Answers || earlier <= g.path.Before {
-		return nil, 0
-	}
-	p := &g.path
-	if round = earlier - p.Before; round > p.doubted {
-		e.usePath(g)
-		return &p.Path, p.Asked + 1
-	}
-	if round <= p.Settled {
-		return nil, 0
-	}
-	return &p.Path, round
-}
-
-// resumeDoubt goes on with a path that was down, and with the requests that it had yet to answer.
-func (e *Edge) resumeDoubt(g *gnb, unanswered uint64) {
-	p := &g.path
-	p.numbered, p.Asked, p.usedIn, p.doubted = p.numbered-unanswered, unanswered, unanswered+1, unanswered+1
-	e.doubtPath(g)
 }
 
 func (e *Edge) watchPath(g *gnb) {
@@ -291,21 +266,6 @@ func (e *Edge) takeAnswer(g *gnb, round uint64, byEcho bool) {
 	e.trustPath(g)
 }
 
-// N3Overflowed says that the edge's own socket has dropped some gtpu.Evidence, before any later one is given to FromGNBs.
-func (e *Edge) N3Overflowed() {
-	e.writeOffLeavers()
-	for _, g := range e.gnbs {
-		if !g.path.down {
-			g.path.overflowIn = g.path.Asked
-		}
-	}
-}
-
-// skippedBetween returns how many requests between two rounds the gNB has not answered, as far as the edge can know.
-func (p *path) skippedBetween(earlier, later uint64) uint64 {
-	return later - 1 - min(max(earlier, p.overflowIn), later-1)
-}
-
 // beginRounds follows a gNB's first answer.
 func (e *Edge) beginRounds(g *gnb) {
 	p := &g.path
@@ -363,11 +323,8 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 	p := &g.path
 	if p.owes() && round > p.Settled {
 		e.counters[WriteOffs]++
-		if p.Settled < p.doubted { // or a UE that is restored later would take its packets for proven
-			e.restoreAll()
-			for _, l := range e.ledLanes() {
-				e.whole.rouse(l).restoreAll()
-			}
+		if p.Settled < p.doubted {
+			p.lost.add(span{p.Before + p.Settled, p.Before + min(round, p.doubted)})
 		}
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 		e.writeOffInLanes(g, round)

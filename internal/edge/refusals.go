@@ -100,7 +100,7 @@ func (e *Edge) restoreFormerTunnels() {
 // packetRefused takes a tunnel's unproven packets off its UE's bill. A gNB may limit its indications, so one stands for them all.
 func (e *Edge) packetRefused(g *gnb, t n2.Tunnel) {
 	p := &g.path
-	e.restoreByDownlink(t)
+	e.restoreByDownlink(g, t)
 	if c := e.byDownlink[t]; c != nil && c.gnb == g {
 		e.proxy.WriteOff(e.now, c.phone, &p.Path, p.usedIn)
 	}

@@ -91,13 +91,13 @@ func TestPacketsAreNotBilledThatAGNBRefusesOnceItsAssociationHasEndedWithTheLast
 	}
 }
 
-// A limit. The successor hears just what it would have if the gNB had taken those packets.
-func TestOnlyUnprovenPacketsAreBilledIfNoEdgeHearsTheirRefusal(t *testing.T) {
+// Bug 3144. The answers are lost with the refusals, and the successor waits for those.
+func TestPacketsAreNotBilledThoughNoEdgeHearsTheirRefusal(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	p := r.refusedInATakeover(func(*phone) { r.a1.Reset() })
 	r.wait(200 * ms)
 	r.a.resume()
 	r.wait(2 * second)
-	p.down.bytes += 10 * 88
+	r.require(len(p.refusedAt) == 10, "the gNB has refused %d packets", len(p.refusedAt))
 	r.requireExactBills()
 }

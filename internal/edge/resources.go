@@ -287,7 +287,6 @@ func (e *Edge) releaseResources(u *ue, n session.Network, cause n2.Cause, pdu []
 // tunnelLost follows a gNB's loss of a tunnel. The session's next packet gets it a new one (TS 23.527 5.3.2).
 func (e *Edge) tunnelLost(g *gnb, t n2.Tunnel) {
 	e.packetRefused(g, t)
-	e.forwardedRefused(g, t)
 	switch c := e.byDownlink[t]; {
 	case c == nil:
 		e.strayRefused(g, t.TEID)

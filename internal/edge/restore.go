@@ -29,9 +29,11 @@ type inheritance struct {
 	unowned  []n2.AMFID     // connections that serve no UE of the proxy's
 	owned    []n2.AMFID     // and the others
 	openings []uint64
+	byGNB    map[n2.GNBID][]n2.AMFID
 	// lostRANIDs have been reset or used again since. No record of the earlier process has a claim to them.
 	lostRANIDs map[ranKey]bool
-	// These two are nil until either is needed.
+	// The two after indexed have only its gNBs, for which either has been needed.
+	indexed    map[n2.GNBID]bool
 	byRANID    map[ranKey]n2.AMFID
 	byDownlink map[n2.Tunnel]n2.AMFID
 	// readdressed says that the gNBs send uplink to an address which the edge no longer has.
@@ -74,6 +76,7 @@ func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 func (e *Edge) indexConnections() {
 	in := &e.inherited
 	in.tunnels.Reserve(e.records().Len(records.Connection))
+	in.byGNB, in.indexed, in.byRANID, in.byDownlink = map[n2.GNBID][]n2.AMFID{}, map[n2.GNBID]bool{}, map[ranKey]n2.AMFID{}, map[n2.Tunnel]n2.AMFID{}
 	for id, record := range e.records().Skim(records.Connection) {
 		var head connectionHead
 		c := wire.Reader(record)
@@ -85,6 +88,7 @@ func (e *Edge) indexConnections() {
 			in.tunnels.Put(head.relay.tunnels[i].here, n2.AMFID(id))
 		}
 		e.serials.use(n2.AMFID(id), e.number)
+		in.byGNB[head.gnb] = append(in.byGNB[head.gnb], n2.AMFID(id))
 		if head.serves {
 			in.owned = append(in.owned, n2.AMFID(id))
 		} else {
@@ -100,6 +104,7 @@ func (e *Edge) headOf(id n2.AMFID) (head connectionHead, ok bool) {
 	if coded == nil || e.connections[id] != nil {
 		return head, false
 	}
+	e.headsRead++
 	c := wire.Reader(coded)
 	head.Code(&c)
 	return head, true
@@ -120,10 +125,11 @@ func (e *Edge) restoreGNBs() {
 		if e.isLane() {
 			continue
 		}
-		if doubted := e.answerers.recall(g); doubted > 0 {
-			e.resumeDoubt(g, doubted-1)
+		if doubted, wasDown := e.answerers.recall(g); doubted > 0 {
+			e.resumeDoubt(g, doubted-1, wasDown)
 		}
 	}
+	e.unlisted = e.answerers.settledAt(func(id n2.GNBID) bool { return e.findGNB(id) == nil })
 	for _, id := range e.records().IDs(records.Association) {
 		var r associationRecord
 		if !e.read(records.Association, id, &r) || r.setUp && e.records().Get(records.GNB, uint64(r.gnb)) == nil {
@@ -281,8 +287,8 @@ func (e *Edge) withName(name n2.TMSI) []*ue {
 
 // forEachInherited calls do for the connections of a gNB that are still to be restored. That reads each, so it is only for what is rare.
 func (e *Edge) forEachInherited(g n2.GNBID, do func(n2.AMFID, *connectionHead)) {
-	for _, id := range slices.Concat(e.inherited.unowned, e.inherited.owned) {
-		if head, ok := e.headOf(id); ok && head.gnb == g {
+	for _, id := range e.inherited.byGNB[g] {
+		if head, ok := e.headOf(id); ok {
 			do(id, &head)
 		}
 	}
@@ -307,34 +313,32 @@ func (e *Edge) dropInherited(id n2.AMFID) {
 
 // restoreByRANID precedes a lookup by the gNB's ID alone, which only a reset or an error may give.
 func (e *Edge) restoreByRANID(g *gnb, ran n2.RANID) {
-	e.indexByGNBsNames()
+	e.indexByNamesOf(g)
 	e.connection(e.inherited.byRANID[ranKey{n2.GNBID(g.ID), ran}])
 }
 
 // restoreByDownlink precedes a lookup by the gNB's end of a tunnel, which only an Error Indication may give.
-func (e *Edge) restoreByDownlink(t n2.Tunnel) {
+func (e *Edge) restoreByDownlink(g *gnb, t n2.Tunnel) {
 	if t.TEID>>16 != strayTEIDs {
-		e.indexByGNBsNames()
+		e.indexByNamesOf(g)
 		e.connection(e.inherited.byDownlink[t])
 	}
 }
 
-func (e *Edge) indexByGNBsNames() {
+func (e *Edge) indexByNamesOf(g *gnb) {
 	in := &e.inherited
-	if !in.remains || in.byRANID != nil {
+	if !in.remains || in.indexed[n2.GNBID(g.ID)] {
 		return
 	}
-	in.byRANID, in.byDownlink = map[ranKey]n2.AMFID{}, map[n2.Tunnel]n2.AMFID{}
-	for _, g := range e.gnbs {
-		e.forEachInherited(n2.GNBID(g.ID), func(id n2.AMFID, head *connectionHead) {
-			if head.hasRANID {
-				in.byRANID[ranKey{head.gnb, head.ran}] = id
-			}
-			for n := range head.tunnels.active().All() {
-				in.byDownlink[head.tunnels[n].downlink] = id
-			}
-		})
-	}
+	in.indexed[n2.GNBID(g.ID)] = true
+	e.forEachInherited(n2.GNBID(g.ID), func(id n2.AMFID, head *connectionHead) {
+		if head.hasRANID {
+			in.byRANID[ranKey{head.gnb, head.ran}] = id
+		}
+		for n := range head.tunnels.active().All() {
+			in.byDownlink[head.tunnels[n].downlink] = id
+		}
+	})
 }
 
 // restoreSome does a turn's part of the background.

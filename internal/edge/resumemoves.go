@@ -158,6 +158,9 @@ func (e *Edge) resumeForwarding(c *connection) {
 			e.tunnels.Put(t.here, c)
 		}
 	}
+	if e.missedN3 {
+		e.writeOffLeaver(c)
+	}
 	if c.handedOver && !c.released {
 		e.markEnd(c)
 	}

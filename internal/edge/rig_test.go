@@ -50,7 +50,7 @@ type rig struct {
 	cells       map[netip.Addr]*cell
 	phones      []*phone
 	onN3        map[string]mono.Time // the downlink packets that edges have sent, and when
-	turnedAway  map[string]bool      // those that a gNB has refused, and has not been sent again
+	turnedAway  map[string]bool      // those that a gNB has refused or handed back, and has not been sent again
 	sealed      map[seal]bool
 	unprovenFor time.Duration // at most, a packet waits for its gNB's answer
 	// mayKeepCopies is set once an edge has lost its records. It cannot withdraw its UEs' copies, so those must expire.

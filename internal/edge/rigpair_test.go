@@ -27,6 +27,8 @@ type paired struct {
 	*pairtest.Pair
 	site   *site
 	latest *term
+	// onOneMachine has a successor believe that it shares N3, for a story in which nothing comes there during a takeover.
+	onOneMachine bool
 
 	fromGNBs, toGNBs []func()
 	sent             int // of the latter
@@ -95,12 +97,16 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 		t.edge.AwaitLastPiece()
 	}
 	proxy.NoteUnsentTurns(m.Store, t.awaitsLastPiece)
+	leftovers := proxy.NewLeftovers(m.Store)
 	for _, o := range unsent {
 		for _, q := range o.Note.([]queued) {
-			if proxy.Unsent(m.Store, m.Store.Turn(), q.label) {
+			if leftovers.Unsent(m.Store.Turn(), q.label) {
 				t.n3 = append(t.n3, q)
 			}
 		}
+	}
+	if leftovers.Keep(); !p.onOneMachine {
+		t.edge.MissedN3()
 	}
 	t.edge.Retain(r.Now(), m.Store)
 	for i := range t.n3 {

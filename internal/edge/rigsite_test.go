@@ -34,6 +34,7 @@ type site struct {
 	// Until deafUntil it reads no N2, and until blindUntil no N3.
 	deafUntil, blindUntil mono.Time
 	backlog               []udp.Datagram
+	missedN3              bool // something has come there since it last ran
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -145,13 +146,18 @@ func (s *site) resume() int {
 		s.memory = append(s.memory, new(memory))
 	}
 	store := records.Open(s.memory[0], s.memory[1:]...)
+	leftovers := proxy.NewLeftovers(store)
 	for _, q := range s.outbox {
-		if proxy.Unsent(store, store.Turn(), q.label) {
+		if leftovers.Unsent(store.Turn(), q.label) {
 			output{s}.N3(q.to, q.datagram)
 		}
 	}
-	s.outbox = nil
+	leftovers.Keep()
 	store.Commit() // as its host does
+	if s.outbox = nil; s.missedN3 {
+		s.MissedN3()
+	}
+	s.missedN3 = false
 	s.RecallNames(s.names)
 	left := s.Retain(r.Now(), store)
 	for _, a := range s.Associations() {
@@ -210,9 +216,12 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 // readN3 takes all that has come while it was blind as one batch.
 func (s *site) readN3(d udp.Datagram) {
 	r := s.r
-	if r.Now() >= s.blindUntil {
+	if s.missedN3 = s.missedN3 || s.Edge == nil; r.Now() >= s.blindUntil {
 		s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) })
 		return
+	}
+	if gtpu.TEIDOf(d.Data)&gtpu.Forwarding != 0 {
+		d.Waited = s.blindUntil.Sub(r.Now())
 	}
 	if s.backlog = append(s.backlog, d); len(s.backlog) == 1 {
 		r.After(s.blindUntil.Sub(r.Now()), func() {

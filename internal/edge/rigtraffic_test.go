@@ -15,7 +15,7 @@ import (
 type direction struct {
 	sent  int
 	heard []arrival
-	bytes uint64 // that the gateway passed on, or that edges sent to a living gNB and it did not refuse
+	bytes uint64 // that the gateway passed on, or that edges sent to a living gNB and it did not refuse or hand back
 }
 
 type arrival struct {

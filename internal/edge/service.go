@@ -215,7 +215,6 @@ func (e *Edge) resume(u *ue) {
 		e.deregistrar.tellEnding(u)
 	case e.isShutOut(u):
 		e.ended(u, session.CauseBarred)
-	case cause != 0 && u.conn.inflow.has(n): // it has paid for what is still to be forwarded
 	case cause != 0:
 		e.smf.releaseSession(u, n, 0, cause)
 	case e.activateWaiting(u):

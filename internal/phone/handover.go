@@ -134,6 +134,7 @@ func (b *Beam) ForwardKept(i Index) {
 	for _, body := range p.relayed.bodies {
 		b.relay.Forward(i, body)
 	}
+	p.relayed.dropHandedBack()
 }
 
 // passOn forwards a frozen phone's downlink, and keeps it too in case the handover is cancelled.

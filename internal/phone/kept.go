@@ -65,10 +65,12 @@ func (b *Beam) Discard(i Index, which session.Networks) {
 			origin frame.Origin
 			packet frame.Packet
 		)
-		if !packet.Parse(origin.Parse(body)) {
-			continue
+		h, stays := HandedBackIn(body)
+		if stays = stays && !which.Has(h.Network); packet.Parse(origin.Parse(body)) {
+			n, ok := p.networkOf(packet.Tagged(), packet.Source)
+			stays = packet.Note() || ok && !which.Has(n)
 		}
-		if n, ok := p.networkOf(packet.Tagged(), packet.Source); packet.Note() || ok && !which.Has(n) {
+		if stays {
 			k.bodies, k.bytes = append(k.bodies, body), k.bytes+len(body)
 		}
 	}
@@ -125,7 +127,9 @@ func (p *phone) networkOf(tagged bool, source session.Address) (session.Network,
 func (b *Beam) TakeForwarded(now mono.Time, i Index, body []byte) { b.at(now, i).takeForwarded(body) }
 
 func (p *phone) takeForwarded(body []byte) {
-	switch {
+	switch h, isHandedBack := HandedBackIn(body); {
+	case isHandedBack:
+		p.takeHandedBack(h, body)
 	case p.relayed.frozen:
 		p.passOn(body)
 	case p.state == served && !p.stillAllows(body):
@@ -208,9 +212,14 @@ func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []b
 		return true
 	}
 	r.keep(body)
-	if r.holding.Has(n) && !r.told.Has(n) {
+	p.tellOfWaiting(n)
+	return true
+}
+
+// tellOfWaiting follows the keeping of a packet.
+func (p *phone) tellOfWaiting(n session.Network) {
+	if r := p.relayed; r.holding.Has(n) && !r.told.Has(n) {
 		r.told |= n.Set()
 		p.relay.Waiting(p.index)
 	}
-	return true
 }

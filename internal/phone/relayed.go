@@ -36,6 +36,8 @@ type Relay interface {
 	LastStop() (from, until mono.Time)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
+	// Redeliver sends a packet to the UE's gNB, and reports whether it could.
+	Redeliver(p Index, h *HandedBack) bool
 }
 
 // relayed is what only a relayed phone has.

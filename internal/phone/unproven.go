@@ -279,26 +279,51 @@ func (b *Beam) WriteOffPacket(now mono.Time, i Index, path *Path, from session.A
 	if p.exemptionOf(from) != session.Charged {
 		return false
 	}
-	u := &p.relayed.unproven
-	counts := []*count{p.flows.received}
-	if receipt := p.latestReceiptFrom(from); receipt != nil {
-		counts = append(counts, receipt)
-	}
-	var found []*rise
-	for _, n := range counts {
-		at := slices.IndexFunc(u.rises, func(r rise) bool { return r.count == n && r.path == path && r.open() && r.bytes >= bytes })
-		if at < 0 {
-			return false
-		}
-		found = append(found, &u.rises[at])
-	}
-	for _, r := range found {
-		r.bytes -= bytes
-		p.uncount(r.count, bytes)
-		u.notePartLost(*r, bytes)
+	if !p.writeOffPacket(Undelivered{From: from, Bytes: bytes, Paid: true}, func(on *Path) bool { return on == path }) {
+		return false
 	}
 	p.wallet.tellOfCredit(p)
 	p.outdate()
+	return true
+}
+
+// WriteOffUnsent takes packets off the counts that this process has not sent after all.
+func (b *Beam) WriteOffUnsent(now mono.Time, i Index, packets []Undelivered) {
+	p := b.at(now, i)
+	u := &p.relayed.unproven
+	isOwn := func(on *Path) bool { return on != u.source && on != u.lastPiece }
+	if p.flows == nil { // see WriteOffPacket
+		p.writeOff(func(r rise) bool { return r.open() && isOwn(r.path) })
+		return
+	}
+	for _, packet := range packets {
+		p.writeOffPacket(packet, isOwn)
+	}
+	p.wallet.tellOfCredit(p)
+	p.outdate()
+}
+
+// writeOffPacket changes nothing unless each count that has the packet has so many bytes unproven.
+func (p *phone) writeOffPacket(packet Undelivered, mayBeOn func(*Path) bool) bool {
+	u, found := &p.relayed.unproven, make([]*rise, 0, 2)
+	find := func(counts func(*count) bool) bool {
+		at := slices.IndexFunc(u.rises, func(r rise) bool { return counts(r.count) && mayBeOn(r.path) && r.open() && r.bytes >= packet.Bytes })
+		if at >= 0 {
+			found = append(found, &u.rises[at])
+		}
+		return at >= 0
+	}
+	if packet.Paid && !find(func(n *count) bool { return n.Kind == session.Received }) {
+		return false
+	}
+	if receipt := p.latestReceiptFrom(packet.From); receipt != nil && !find(func(n *count) bool { return n == receipt }) {
+		return false
+	}
+	for _, r := range found {
+		r.bytes -= packet.Bytes
+		p.uncount(r.count, packet.Bytes)
+		u.notePartLost(*r, packet.Bytes)
+	}
 	return true
 }
 

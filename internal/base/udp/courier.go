@@ -22,9 +22,12 @@ type Courier struct {
 	conn   *Conn
 	bell   chan struct{}
 
-	queueing     sync.Mutex // guards these three. It is taken after sending.
+	queueing     sync.Mutex // guards these four. It is taken after sending.
 	queue, spare []*load
 	departures   Departures
+	expired      []Label
+
+	expiresAt mono.Time // of the next load, or zero
 
 	sending sync.Mutex // guards the rest, and the sockets' batches
 	first   Outbox     // a view of outbox, with the same memory and batch
@@ -33,14 +36,15 @@ type Courier struct {
 
 // load is one turn's.
 type load struct {
-	turn    uint64
-	bytes   []byte // the outbox's,
-	upTo    uint32 // and the end of its entries
-	held    held
-	readAt  mono.Time
-	takenAt mono.Time
-	then    func()
-	stopped bool // its Witness has been shown the first that is unsent
+	turn      uint64
+	bytes     []byte // the outbox's,
+	upTo      uint32 // and the end of its entries
+	held      held
+	readAt    mono.Time
+	takenAt   mono.Time
+	expiresAt mono.Time
+	then      func()
+	stopped   bool // its Witness has been shown the first that is unsent
 }
 
 // NewCourier starts a Courier. Close it before the sockets.
@@ -69,7 +73,7 @@ func (k *Courier) Take(turn uint64, then func()) {
 		l = new(load)
 	}
 	l.turn, l.bytes, l.upTo, l.readAt, l.then = turn, k.outbox.bytes, k.outbox.head.end, k.outbox.in.readAt, then
-	l.takenAt = mono.Now()
+	l.takenAt, l.expiresAt = mono.Now(), k.expiresAt
 	l.held, k.conn.held = k.conn.held, l.held
 	k.queue = append(k.queue, l)
 }
@@ -118,14 +122,14 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	for at := k.first.head.done; w != nil && at < l.upTo; {
 		entry, next := k.first.entryAt(at)
 		if !l.stopped && w.Next(labelOf(entry)) {
-			k.first.sendUpTo(at)
+			k.sendUpTo(l, at)
 			if l.stopped = !w.Leaving(l.turn); l.stopped {
 				return false
 			}
 		}
 		at, l.stopped = next, false
 	}
-	k.first.sendUpTo(l.upTo)
+	k.sendUpTo(l, l.upTo)
 	if w != nil {
 		w.Left(l.turn)
 	}
@@ -139,6 +143,27 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	l.then, l.stopped = nil, false
 	k.queue, k.spare = slices.Delete(k.queue, 0, 1), append(k.spare, l)
 	return true
+}
+
+// ExpireAt says until when the next turn that is taken may send those datagrams of the Outbox whose Labels do not begin with zero.
+func (k *Courier) ExpireAt(at mono.Time) { k.expiresAt = at }
+
+// Expired returns the Labels of those that have been dropped since the last call. Each is there before any later datagram has left.
+func (k *Courier) Expired() []Label {
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	all := k.expired
+	k.expired = nil
+	return all
+}
+
+func (k *Courier) sendUpTo(l *load, end uint32) {
+	if l.expiresAt != 0 && k.first.head.done < end && mono.Now() >= l.expiresAt {
+		k.queueing.Lock()
+		k.expired = k.first.dropLabelled(k.expired, end)
+		k.queueing.Unlock()
+	}
+	k.first.sendUpTo(end)
 }
 
 // noteDeparture precedes the system call, so that a pause never makes a datagram seem to have left later than it did.

@@ -152,3 +152,25 @@ func TestACourierStopsBetweenPiecesUntilItMayGoOn(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4003.
+func TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired(t *testing.T) {
+	receiver := loopback(t)
+	first := NewOutbox(loopback(t), nil, nil, func() {})
+	courier := NewCourier(first, loopback(t))
+	defer courier.Close()
+	for turn, lasts := range []time.Duration{time.Hour, 0, time.Hour} {
+		first.SendLabelled(receiver.local, []byte{byte(turn), 1}, Label{7, uint64(turn)})
+		first.SendLabelled(receiver.local, []byte{byte(turn), 0}, Label{0, uint64(turn)})
+		courier.ExpireAt(mono.Now().Add(lasts))
+		courier.Take(uint64(turn), nil)
+	}
+	courier.Finish()
+	var heard []byte
+	for _, d := range gather(t, receiver, 5) {
+		heard = append(heard, d.Data...)
+	}
+	if expired := courier.Expired(); !slices.Equal(heard, []byte{0, 1, 0, 0, 1, 0, 2, 1, 2, 0}) || !slices.Equal(expired, []Label{{7, 1}}) || courier.Expired() != nil {
+		t.Errorf("%v have come, and %v have expired", heard, expired)
+	}
+}

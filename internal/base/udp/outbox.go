@@ -184,6 +184,19 @@ func (o *Outbox) sendUpTo(end uint32) {
 	o.head.done = end
 }
 
+// dropLabelled keeps sendUpTo from sending those whose Labels do not begin with zero, and appends those Labels.
+func (o *Outbox) dropLabelled(dropped []Label, end uint32) []Label {
+	for at := o.head.done; at < end; {
+		entry, next := o.entryAt(at)
+		if label := labelOf(entry); label[0] != 0 && native.Uint16(entry[portAt:]) != 0 {
+			native.PutUint16(entry[portAt:], 0)
+			dropped = append(dropped, label)
+		}
+		at = next
+	}
+	return dropped
+}
+
 // Discard implements Socket. With a Courier it does nothing.
 func (o *Outbox) Discard() {
 	if o.courier == nil {

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"runtime"
 	"time"
 	"unsafe"
@@ -23,16 +22,21 @@ var wallClock = time.Now // a test sets it
 
 // receiver holds the buffers of one recvmmsg. Most of their pages are never touched.
 type receiver struct {
-	data     []byte
-	messages [receiveMessages]message
-	slots    [receiveMessages]slot
-	batch    []Datagram
+	data []byte
+	*headers
+	batch []Datagram
 	ages
 	backlog bool // the last batch was full
 	sparse  bool // the last wait outlasted notBefore
 
 	received  uint64
 	overflows uint32
+}
+
+// headers is what the kernel is told of the buffers, and says of what it has put there.
+type headers struct {
+	messages [receiveMessages]message
+	slots    [receiveMessages]slot
 }
 
 type slot struct {
@@ -50,7 +54,11 @@ func (r *receiver) init() {
 	} else {
 		data = make([]byte, receiveMessages*slotBytes)
 	}
-	r.data = data
+	r.place(new(headers), data)
+}
+
+func (r *receiver) place(h *headers, data []byte) {
+	r.headers, r.data = h, data
 	for i := range r.slots {
 		s, m := &r.slots[i], &r.messages[i]
 		s.span.Base = &r.data[i*slotBytes]
@@ -106,7 +114,7 @@ func (r *receiver) receive(fd int) []Datagram {
 		size, arrivedUnixNs := r.parse(s.control[:m.Controllen])
 		waited := r.waited(arrivedUnixNs)
 		m.SetControllen(len(s.control))
-		from := netip.AddrPortFrom(netip.AddrFrom4(s.from.Addr), swapPort(s.from.Port))
+		from := addressOf(&s.from)
 		for rest := r.data[i*slotBytes:][:m.length]; len(rest) > 0; {
 			end := min(size, len(rest))
 			r.batch = append(r.batch, Datagram{from, rest[:end:end], waited})

@@ -4,6 +4,7 @@
 //	hold.go    a process's share in the sockets of a keeper
 //	keeper.go  the small process that holds sockets between two of the edge's
 //	tape.go    the last N2 packets, which a successor reads again
+//	n3tape.go  and what was last read on N3
 //	link.go    addresses that belong to no machine, and the routes that bring their packets in
 //	arp.go     how those move between machines
 //	watch.go   whether their interfaces still work
@@ -64,6 +65,7 @@ type Config struct {
 // Set is one member's hold on the addresses. Use its sockets only between Take and Leave. It is for one goroutine, but for SendN2 and Answer.
 type Set struct {
 	Core, N3 *udp.Conn // with their priority queues open. Core's Read is woken by the other two.
+	N3Tape   *N3Tape   // nil unless the members share the sockets
 
 	n2        *sctp.Link
 	tape      *tape
@@ -101,6 +103,11 @@ func (s *Set) open(c Config) (err error) {
 		s.overhears = s.link.flooded != nil && len(s.n2.Sockets()) > 1
 		if err := s.link.speak(c.N2.Addr(), s.overhears); err != nil {
 			return err
+		}
+	}
+	if c.Sharing == OneMachine {
+		if s.N3Tape, err = openN3Tape(s.tape.file, s.N3); err != nil {
+			return fmt.Errorf("N3: %w", err)
 		}
 	}
 	s.Core.WatchSocket(s.N3)
@@ -272,7 +279,7 @@ func (s *Set) Close(p Parting) (err error) {
 			err = errors.Join(err, conn.Close())
 		}
 	}
-	if s.n2 != nil {
+	if err = s.N3Tape.close(err); s.n2 != nil {
 		err = errors.Join(err, s.n2.Close())
 	}
 	if s.tape != nil {

@@ -34,11 +34,12 @@ const (
 	flagsOptional = 0x07
 
 	// The types of extension header (5.2.1).
-	extUDPPort          = 0x40
-	extLongPDCPNumber   = 0x82 // as sent before Release 15; 0x03 since
-	extSessionContainer = 0x85
-	extPDCPNumber       = 0xc0
-	extMustUnderstand   = 0x80
+	extNewLongPDCPNumber = 0x03
+	extUDPPort           = 0x40
+	extLongPDCPNumber    = 0x82 // as sent before Release 15
+	extSessionContainer  = 0x85
+	extPDCPNumber        = 0xc0
+	extMustUnderstand    = 0x80
 
 	// The types of information element (8.1). Those from 128 have a length.
 	ieRecovery       = 14
@@ -55,6 +56,7 @@ type Message struct {
 	QFI      uint8 // 0 if it has no PDU session container
 	// Unsupported is set if it has an extension header that its receiver must understand, and this package does not.
 	Unsupported bool
+	Numbered    bool // by PDCP, at the gNB that has forwarded it
 	Payload     []byte
 }
 
@@ -86,7 +88,8 @@ func Parse(b []byte) (m Message, ok bool) {
 		switch next {
 		case extSessionContainer:
 			m.QFI = rest[2] & 0x3f
-		case extPDCPNumber, extLongPDCPNumber: // on forwarded packets, which are passed on whole
+		case extPDCPNumber, extLongPDCPNumber, extNewLongPDCPNumber:
+			m.Numbered = true
 		default:
 			m.Unsupported = m.Unsupported || next&extMustUnderstand != 0
 		}

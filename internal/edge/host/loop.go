@@ -164,6 +164,7 @@ func (l *loop) send() {
 	}
 	turn := l.records.Turn()
 	l.records.Commit()
+	l.courier.ExpireAt(l.turnedAt.Add(expiresAfter))
 	l.courier.Take(turn, func() { toGNBs.Send(l.addresses.SendN2) })
 	cpu.Stay() // a full loop never waits. Others are woken after this, or they would run in its place.
 	switch {
@@ -280,10 +281,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 			l.figures.late++
 			l.waited = max(l.waited, part[i].Waited)
 		}
-		if count := l.n3.PriorityOverflows(); count != l.n3Overflows {
-			l.n3Overflows = count
-			l.edge.N3Overflowed()
-		}
+		l.catchUpOnN3(now)
 		l.edge.FromGNBs(now, part, l.pressure.patience(now))
 		now = mono.Now()
 		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < l.pressure.visitFor(now, part)

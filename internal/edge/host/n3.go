@@ -2,10 +2,41 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/edge/gtpu"
 )
+
+// A turn's packets may leave until expiresAfter from its beginning. Later ones could follow a rescue of their UEs by another edge,
+// and no call could use them. The turns of a full edge take a third of that, with their wait for its mirror.
+const expiresAfter = 250 * time.Millisecond
+
+// openN3 precedes the Edge's Retain.
+func (l *loop) openN3() {
+	l.n3Queues = n3Queues{socket: l.addresses.N3, isOwn: l.ownsN3}
+	if tape := l.addresses.N3Tape; tape != nil {
+		tape.Resume(l.Member.Replica())
+		l.n3Queues.socket = tape
+	} else {
+		l.edge.MissedN3()
+	}
+}
+
+// catchUpOnN3 gives the Edge all that must precede the answers which it has just read.
+func (l *loop) catchUpOnN3(now mono.Time) {
+	if count := l.n3.PriorityOverflows(); count != l.n3Overflows {
+		l.n3Overflows = count
+		l.edge.N3Overflowed()
+	}
+	if expired := l.courier.Expired(); len(expired) > 0 {
+		l.edge.TakeBackExpired(now, expired)
+	}
+	if tape := l.addresses.N3Tape; tape != nil {
+		tape.Overheard(now, func(t gtpu.Trace) { l.edge.Overheard(now, t) })
+	}
+}
 
 // n3Queues reads N3's two queues as one, in the order of arrival. The second only keeps room for gtpu.Evidence. Neither may overtake the
 // other, since a run that also has uplink goes there whole, and since an end marker follows the last forwarded packet.

@@ -55,9 +55,13 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 		l.edge.AwaitLastPiece()
 	}
 	proxy.NoteUnsentTurns(store, l.awaitsLastPiece)
-	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
+	leftovers := proxy.NewLeftovers(store)
+	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return leftovers.Unsent(turn, label) }, func() {
+		leftovers.Keep()
+		store.Commit()
+	})
 	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
-	l.n3Queues = n3Queues{socket: p.addresses.N3, isOwn: l.ownsN3}
+	l.openN3()
 	l.fromCore.socket, l.fromGNBs.socket = p.core, &l.n3Queues
 	l.edge.EachLane(func(lane records.Lane, of *proxy.Proxy, n3 udp.Sender) { p.lab.Watch(lane, of, store.Lane(lane), n3) })
 	tookOver := g != nil && g.tookOver
@@ -72,6 +76,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 		l.pressure.catchesUpUntil = now.Add(catchUpFor)
 		l.pressure.first = firstFrames{owed: uplink, calls: uint64(l.edge.Calls()), since: now}
 	}
+	l.catchUpOnN3(mono.Now())
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
 	l.turn(0)

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"baton/internal/base/mono"
@@ -28,6 +29,7 @@ const (
 	unpaidLabel, voiceLabel = 1 << 32, 1 << 33
 	bytesShift, fromShift   = 40, 32
 	laneShift, laneLabel    = 36, 0xf << 36
+	ueLabel                 = laneLabel | (1<<32 - 1)
 	// deliveryBytes is a label without its turn.
 	deliveryBytes = 12
 )
@@ -35,16 +37,23 @@ const (
 // deliverCounted gives Deliver a packet that a phone has counted.
 func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) {
 	u := p.ues[i].id
-	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | uint64(p.lane)<<laneShift | u.serial(), uint64(ip.Source()) << fromShift}
+	p.delivering = p.labelOf(u, ip.Source(), len(ip), ip.Voice())
 	network, paid := p.beam.Delivery(ip)
 	if !paid {
 		p.delivering[0] |= unpaidLabel
 	}
-	if ip.Voice() {
-		p.delivering[0] |= voiceLabel
-	}
 	p.deliver(now, u, network, ip)
-	p.delivering = udp.Label{}
+	p.delivering = noLabel
+}
+
+var noLabel udp.Label
+
+func (p *Proxy) labelOf(u UE, from session.Address, bytes int, isVoice bool) udp.Label {
+	what := uint64(bytes)<<bytesShift | uint64(p.lane)<<laneShift | u.serial()
+	if isVoice {
+		what |= voiceLabel
+	}
+	return udp.Label{what, uint64(from) << fromShift}
 }
 
 // Delivery returns the label of the packet that Deliver is being given, or of any other datagram for N3.
@@ -81,14 +90,62 @@ func unsentOf(s *records.Store, serial uint64) (u unsent) {
 	return u
 }
 
+// Leftovers gathers the packets that the last process had counted and not sent, so that each UE's record is written once.
+type Leftovers struct {
+	front *records.Store
+	byUE  map[uint64]unsent // by ueLabel
+}
+
+// NewLeftovers returns none.
+func NewLeftovers(front *records.Store) *Leftovers { return &Leftovers{front, map[uint64]unsent{}} }
+
 // Unsent takes a datagram that the last process had queued for N3, and reports whether that is still to be sent. That process
 // did not commit the turn, nor any later one.
-func Unsent(s *records.Store, turn uint64, label udp.Label) bool {
+func (l *Leftovers) Unsent(turn uint64, label udp.Label) bool {
 	committed := int32(uint32(turn)-uint32(label[1])) > 0
 	if committed && label[0] != 0 {
-		noteUnsent(s, label, false)
+		l.add(label, false)
 	}
 	return committed && label[0] == 0
+}
+
+func (l *Leftovers) add(label udp.Label, mayHaveLeft bool) {
+	packet := undeliveredOf(label)
+	packet.MayHaveLeft = mayHaveLeft
+	l.byUE[label[0]&ueLabel] = append(l.byUE[label[0]&ueLabel], packet)
+}
+
+// Keep has their counts taken back when their UEs are restored.
+func (l *Leftovers) Keep() {
+	for _, ue := range slices.Sorted(maps.Keys(l.byUE)) {
+		s, serial := l.front.Lane(laneOf(ue)), uint64(uint32(ue))
+		if s != nil && s.Get(records.Checkpoint, serial) != nil {
+			s.Put(records.Unsent, serial, wire.Append(nil, new(append(unsentOf(s, serial), l.byUE[ue]...))))
+		}
+	}
+	clear(l.byUE)
+}
+
+func laneOf(label uint64) records.Lane { return records.Lane(label & laneLabel >> laneShift) }
+
+func undeliveredOf(label udp.Label) phone.Undelivered {
+	return phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0}
+}
+
+// TakeBackExpired takes the labels of packets that have waited too long to be sent, of any lane, before any later answer on N3.
+func (p *Proxy) TakeBackExpired(now mono.Time, labels []udp.Label) {
+	bySerial := map[uint64]unsent{}
+	for _, label := range labels {
+		if serial := uint64(uint32(label[0])); laneOf(label[0]) == p.lane {
+			bySerial[serial] = append(bySerial[serial], undeliveredOf(label))
+		}
+	}
+	p.now = now
+	for i := 0; len(bySerial) > 0 && i < len(p.ues); i++ {
+		if u := p.ues[i]; u != nil && bySerial[u.id.serial()] != nil {
+			p.beam.WriteOffUnsent(now, u.id.index(), bySerial[u.id.serial()])
+		}
+	}
 }
 
 // NoteUnsentTurns is for a mirror that takes over. It was not told that the packets of the last turns have gone.
@@ -96,12 +153,14 @@ func Unsent(s *records.Store, turn uint64, label udp.Label) bool {
 func NoteUnsentTurns(s *records.Store, mayHear bool) {
 	forgetLastPiece(s)
 	var pieces Pieces
+	left := NewLeftovers(s)
+	defer left.Keep()
 	for turn, list := range s.All(records.Deliveries) {
 		sent, _ := binary.Uvarint(s.Get(records.Delivered, turn))
 		for list = list[min(sent, uint64(len(list))):]; len(list) >= deliveryBytes; list = list[deliveryBytes:] {
 			label := udp.Label{binary.LittleEndian.Uint64(list), uint64(binary.LittleEndian.Uint32(list[8:])) << fromShift}
 			mayHear = mayHear && !pieces.Begins(label)
-			noteUnsent(s, label, mayHear)
+			left.add(label, mayHear)
 		}
 		mayHear = false
 		s.Delete(records.Deliveries, turn)
@@ -121,16 +180,6 @@ func forgetLastPiece(front *records.Store) {
 				s.Put(records.Unsent, serial, wire.Append(nil, &u))
 			}
 		}
-	}
-}
-
-// noteUnsent has a packet's count taken back when its UE is restored.
-func noteUnsent(front *records.Store, label udp.Label, mayHaveLeft bool) {
-	s, serial := front.Lane(records.Lane(label[0]&laneLabel>>laneShift)), uint64(uint32(label[0]))
-	if s != nil && s.Get(records.Checkpoint, serial) != nil {
-		packet := phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0, MayHaveLeft: mayHaveLeft}
-		u := append(unsentOf(s, serial), packet)
-		s.Put(records.Unsent, serial, wire.Append(nil, &u))
 	}
 }
 

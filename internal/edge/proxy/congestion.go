@@ -30,12 +30,13 @@ type neighbour struct {
 	began         uint64    // the Number of its last afresh
 	beganAt       mono.Time
 	channel
+	buffered channel // on the mesh's bulk lane, for what gNBs had buffered
 }
 
 func (p *Proxy) neighbour(edge session.NodeID) *neighbour {
 	i := slices.IndexFunc(p.neighbours, func(n *neighbour) bool { return n.edge == edge })
 	if i < 0 {
-		i, p.neighbours = len(p.neighbours), append(p.neighbours, &neighbour{edge: edge})
+		i, p.neighbours = len(p.neighbours), append(p.neighbours, &neighbour{edge: edge, channel: channel{to: edge, kind: signalling}, buffered: channel{to: edge, kind: buffers}})
 	}
 	return p.neighbours[i]
 }

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 	"baton/internal/protocol/frame"
 )
 
@@ -30,7 +31,7 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 
 // sendLastState sends a frozen UE's state. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
 func (p *Proxy) sendLastState(u *ue) {
-	m := &frozen{u.move, p.beam.LastState(p.now, u.id.index(), true), u.stayed}
+	m := &frozen{u.move, p.unlessTooBig(p.beam.LastState(p.now, u.id.index(), true)), u.stayed}
 	p.send(u.target, m)
 	if u.callRefused || !u.inCall && !p.beam.InCall(p.now, u.id.index()) {
 		return
@@ -67,12 +68,12 @@ func (p *Proxy) repeatLastState(u *ue) {
 }
 
 // expressLastStates precedes the repeating of all that an edge has not acknowledged. In a storm that takes several round trips.
-func (p *Proxy) expressLastStates(n *neighbour) {
-	for _, kept := range n.unanswered {
+func (p *Proxy) expressLastStates(ch *channel) {
+	for _, kept := range ch.unanswered {
 		if m, isLast := messages.Decode(kept.body[1:]).(*frozen); isLast {
 			u := p.withSession(m.Session)
 			if u != nil && u.frozen && u.move == m.move && p.beam.InCall(p.now, u.id.index()) {
-				p.express(n.edge, m)
+				p.express(ch.to, m)
 			}
 		}
 	}
@@ -80,6 +81,10 @@ func (p *Proxy) expressLastStates(n *neighbour) {
 
 // forwardDownlink passes on the body of a record that has come for a frozen UE.
 func (p *Proxy) forwardDownlink(u *ue, body []byte) {
+	if h, ok := phone.HandedBackIn(body); ok {
+		p.passBack(u, h, body)
+		return
+	}
 	var origin frame.Origin
 	var packet frame.Packet
 	m := &downlink{move: u.move, Body: body}

@@ -12,8 +12,8 @@ import (
 // and the rest wait in order, as if the link were longer. If they wait long it tells their senders, which hold back what can
 // wait: see congestion.go. The frames of express.go do not wait, and nor does what was passed to SayAtOnce.
 //
-// What was passed to Say may be overtaken by the messages of handovers, and never overtakes them. Every edge is asked about every
-// stranger, and a handover that waited behind thousands of those questions would time out.
+// What was passed to Say may be overtaken by the messages of handovers, and never overtakes them. Nor does what a gNB had buffered.
+// Every edge is asked about every stranger, and a handover that waited behind thousands of those questions would time out.
 const (
 	formatBusy = 0x46
 	// messagesPerTurn take about half a millisecond.
@@ -58,7 +58,7 @@ func (p *Proxy) post(from session.NodeID, message []byte) {
 	}
 	in := &p.inbox
 	queue := &in.letters
-	if len(message) > 0 && message[0] == formatNeighbour {
+	if len(message) > 0 && (message[0] == formatNeighbour || message[0] == formatBuffered) {
 		queue = &in.said
 	}
 	in.posted++
@@ -93,16 +93,25 @@ func (p *Proxy) readInbox() {
 	for len(in.letters)+len(in.said) > 0 && (in.allowance > 0 || in.bytes > maxInboxBytes) {
 		in.allowance--
 		if len(in.said) > 0 && (len(in.letters) == 0 || in.allowance%saidShare == 0 && in.said[0].number < in.letters[0].number) {
-			first := p.takeLetter(&in.said)
-			p.events.add(Event{Kind: Heard, Edge: first.from, Data: first.message[1:]})
-			continue
-		}
-		first := p.takeLetter(&in.letters)
-		if len(first.message) > 0 && first.message[0] == formatNumbered {
-			p.takeNumbered(first.from, first.cameAt, first.message[1:])
+			p.read(p.takeLetter(&in.said))
 		} else {
-			p.fromEdge(first.from, first.message)
+			p.read(p.takeLetter(&in.letters))
 		}
+	}
+}
+
+func (p *Proxy) read(l letter) {
+	switch {
+	case len(l.message) == 0:
+		p.figures[malformed]++
+	case l.message[0] == formatNeighbour:
+		p.events.add(Event{Kind: Heard, Edge: l.from, Data: l.message[1:]})
+	case l.message[0] == formatNumbered:
+		p.takeNumbered(&p.neighbour(l.from).channel, l.cameAt, l.message[1:])
+	case l.message[0] == formatBuffered:
+		p.takeNumbered(&p.neighbour(l.from).buffered, l.cameAt, l.message[1:])
+	default:
+		p.fromEdge(l.from, l.message)
 	}
 }
 

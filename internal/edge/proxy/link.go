@@ -45,8 +45,12 @@ func (l Link) ReadsQuestions(edge session.NodeID) bool {
 
 // sendCopy sends another edge the bytes of an envelope and a body, and returns the copy of that body, which must not be changed.
 func (l Link) sendCopy(now mono.Time, to session.NodeID, envelope, body []byte) []byte {
+	return l.sendCopyOn(now, to, urgent, envelope, body)
+}
+
+func (l Link) sendCopyOn(now mono.Time, to session.NodeID, lane mesh.Lane, envelope, body []byte) []byte {
 	msg := append(append(l.appendHead(make([]byte, 0, 1+len(envelope)+len(body)), to), envelope...), body...)
-	l.Send(now, to, urgent, msg)
+	l.Send(now, to, lane, msg)
 	return msg[len(msg)-len(body):]
 }
 

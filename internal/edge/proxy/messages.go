@@ -30,8 +30,10 @@ import (
 const (
 	formatHandover = 0x44
 	urgent         = mesh.Urgent
-	// maxBacklogBytes is how much may wait for an edge before packets for it are dropped. The messages of other handovers wait behind those.
+	// maxBacklogBytes is how much may wait for an edge before packets for it are dropped.
 	maxBacklogBytes = 4 << 20
+	// Once shortBacklogBytes wait, downlink takes the bulk lane, since the messages of other handovers would wait behind it.
+	shortBacklogBytes = 128 << 10
 )
 
 var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &refresh{}, &refreshed{}, &verdict{}, &coreSilent{}, &passedCopy{}, &verdictMissed{}, &inService{}, &afresh{})
@@ -206,19 +208,25 @@ func (m *downlink) Code(c *wire.Codec) {
 }
 
 // sendOnce sends a message that a restart or a long cut may lose.
-func (p *Proxy) sendOnce(to session.NodeID, m message) {
+func (p *Proxy) sendOnce(to session.NodeID, m message) { p.sendOnceOn(to, urgent, m) }
+
+func (p *Proxy) sendOnceOn(to session.NodeID, lane mesh.Lane, m message) {
 	p.message = messages.Append(append(p.message[:0], formatHandover), m)
-	p.mesh.sendCopy(p.now, to, nil, p.message)
+	p.mesh.sendCopyOn(p.now, to, lane, nil, p.message)
 }
 
 // forward sends a packet of a frozen UE to its target, unless too much waits for that.
 func (p *Proxy) forward(u *ue, m message) {
-	if p.mesh.Backlog(u.target, urgent) > maxBacklogBytes {
+	lane := urgent
+	if _, isDownlink := m.(*downlink); isDownlink && p.mesh.Backlog(u.target, urgent) > shortBacklogBytes {
+		lane = mesh.Bulk
+	}
+	if p.mesh.Backlog(u.target, lane) > maxBacklogBytes {
 		p.figures[forwardsDropped]++
 		return
 	}
 	p.figures[packetsForwarded]++
-	p.sendOnce(u.target, m)
+	p.sendOnceOn(u.target, lane, m)
 }
 
 // fromEdge takes a message only from the other edge of the move that it names.
@@ -271,6 +279,18 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.fromTarget(u, m)
 	case slices.Contains(u.cancelled, attempt{from, m.about()}):
 		p.fromFormerTarget(u, attempt{from, m.about()}, m)
+	case u.cameBy == attempt{from, m.about()}:
+		p.fromFormerSource(u, from, m)
+	}
+}
+
+// fromFormerSource takes what has waited long on the bulk lane.
+func (p *Proxy) fromFormerSource(u *ue, from session.NodeID, received message) {
+	switch m := received.(type) {
+	case *downlink:
+		p.takeDownlink(u, m)
+	case *told:
+		p.emitUnlessClosing(u, Event{Kind: Told, Edge: from, Data: m.Data})
 	}
 }
 
@@ -280,14 +300,17 @@ func (p *Proxy) Tell(now mono.Time, id UE, data []byte) bool {
 	u := p.at(now, id)
 	switch {
 	case u == nil:
-	case u.target != 0 && p.neighbour(u.target).bytes >= maxUnansweredBytes:
-		p.figures[forwardsDropped]++
 	case u.target != 0:
-		p.send(u.target, &told{u.move, data})
-		return true
+		return p.sendIfRoom(u.target, urgent, &told{u.move, data})
 	case u.arrival != nil:
 		p.send(u.arrival.source, &told{u.arrival.move, data})
 		return true
 	}
 	return false
+}
+
+// TellLater is a source's Tell for what a gNB had buffered. That keeps its own order, and waits behind all else. It needs level 7.
+func (p *Proxy) TellLater(now mono.Time, id UE, data []byte) bool {
+	u := p.at(now, id)
+	return u != nil && u.target != 0 && p.sendIfRoom(u.target, mesh.Bulk, &told{u.move, data})
 }

@@ -11,6 +11,9 @@ import (
 // Path is how far one gNB has shown itself alive. Downlink reaches the bill only that far.
 type Path = phone.Path
 
+// LostPath is what a phone.Reopen returns, with round 1, for a round that has been written off. Nothing changes it.
+var LostPath = new(Path)
+
 // SetPath says to which gNB a UE's downlink goes from now on. Without one, all that is given to Deliver is billed.
 func (p *Proxy) SetPath(id UE, path *Path) {
 	if p.find(id) != nil {

@@ -22,7 +22,7 @@ func (s *Pieces) Begins(label udp.Label) (begins bool) {
 	if s.packets == nil {
 		s.packets = map[uint64]uint8{}
 	}
-	key := label[0] & (laneLabel | voiceLabel | (1<<32 - 1))
+	key := label[0] & (ueLabel | voiceLabel)
 	has := s.packets[key]
 	if begins = has == dataPerPiece || has > 0 && key&voiceLabel != 0; begins {
 		clear(s.packets)

@@ -7,6 +7,7 @@
 //	secrets.go    how that one asks the home, in a storm
 //	verdicts.go   how those two settle the bill for the last packets
 //	messages.go   what those two say
+//	handedback.go the packets that the old gNB hands back
 //	channel.go    how none of that is lost
 //	inbox.go      when an edge acts on that, and requests.go when it begins a handover
 //	standby.go    the checkpoints that edges keep of each other's UEs
@@ -94,6 +95,7 @@ type ue struct {
 	verdicts    verdicts
 	refuge      refuge
 	arrival     *arrival // nil unless it has come from another edge, and that may have more to say
+	cameBy      attempt  // the source and the move of an arrival that is over. What its gNB had buffered can come later.
 }
 
 // Proxy is made by New.
@@ -130,6 +132,7 @@ type Proxy struct {
 	described     ownRecord // room for one
 	records       *records.Store
 	reopen        phone.Reopen
+	redeliver     Redeliver
 	lastPiece     lastPiece
 	proving       []*ue // see afterProof
 	owingVerdicts []*ue

@@ -296,6 +296,7 @@ func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
 	u := p.addAs(uint32(l.serial), i, resident)
 	l.id, u.session, u.imsi, u.data = u.id, l.session, own.imsi, own.data
 	p.takeBackUnsent(u, own.phase == resident && len(own.lent) == 0)
+	p.beam.WriteOff(p.now, i, LostPath, 1)
 	p.restoreVerdicts(u)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	return u

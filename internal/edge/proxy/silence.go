@@ -68,7 +68,7 @@ func (p *Proxy) reaches(shard session.ShardID) bool {
 // Sound keeps something on its way to the target of a UE that waits for its command. The mesh then finds a cut within a round trip or two.
 func (p *Proxy) Sound(now mono.Time, id UE) {
 	if u := p.at(now, id); u != nil && u.prepared {
-		p.oweAck(p.neighbour(u.target))
+		p.oweAck(&p.neighbour(u.target).channel)
 	}
 }
 

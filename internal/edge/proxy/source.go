@@ -93,7 +93,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	var state []byte
 	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.TakesRequests(target, p.beam.HearsVoice(now, id.index()))
 	if u.phase == resident && willHear && !p.beam.IsFleeing(now, id.index()) {
-		state = p.beam.Snapshot(now, id.index())
+		state = p.unlessTooBig(p.beam.Snapshot(now, id.index()))
 	}
 	if state == nil {
 		p.fail(u, session.CauseTargetNotReady, nil)
@@ -134,7 +134,7 @@ func (p *Proxy) Lend(now mono.Time, id UE) bool {
 func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) { p.refreshAs(0, u, checkpoint) }
 
 func (p *Proxy) refreshAs(successor mono.Time, u *ue, checkpoint []byte) {
-	if u.target != 0 && !u.frozen {
+	if u.target != 0 && !u.frozen && p.neighbour(u.target).hasRoom() && p.unlessTooBig(checkpoint) != nil {
 		ceiling, _ := p.beam.Slices(u.id.index())
 		u.inCall = u.inCall || p.beam.HearsVoice(p.now, u.id.index())
 		p.send(u.target, &refresh{refreshed{u.move, ceiling, successor}, p.forAnotherEdge(u, checkpoint)})

@@ -171,9 +171,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *uplink:
 		p.sendUp(u, m.Packet)
 	case *downlink:
-		if u.phase != closing {
-			p.beam.TakeForwarded(p.now, i, m.Body)
-		}
+		p.takeDownlink(u, m)
 	case *gone:
 		if u.phase == committing { // any last state would have come first
 			p.commit(u)
@@ -183,6 +181,12 @@ func (p *Proxy) fromSource(u *ue, received message) {
 			a.answered, a.endsAt = true, p.wake(u, lingerFor)
 			p.keepOwn(u)
 		}
+	}
+}
+
+func (p *Proxy) takeDownlink(u *ue, m *downlink) {
+	if u.phase != closing {
+		p.beam.TakeForwarded(p.now, u.id.index(), m.Body)
 	}
 }
 
@@ -262,15 +266,9 @@ func (p *Proxy) awaitSource(u *ue) {
 	u.arrival.endsAt = p.wake(u, unansweredFor)
 }
 
-// HearsSource reports whether a UE has come from an edge that may still Tell this one of it.
-func (p *Proxy) HearsSource(id UE) bool {
-	u := p.find(id)
-	return u != nil && u.arrival != nil
-}
-
 // tendArrival forgets one that is over.
 func (p *Proxy) tendArrival(u *ue) {
 	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {
-		u.arrival = nil
+		u.arrival, u.cameBy = nil, attempt{a.source, a.move}
 	}
 }

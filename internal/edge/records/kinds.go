@@ -52,11 +52,13 @@ const (
 
 // Those of handovers are from 48.
 const (
-	EdgeChannel Kind = 48 + iota // how far the messages to and from another edge have got, by that edge
-	EdgeMessage                  // one that it has yet to acknowledge, in the order of sending
-	Verdicts                     // the one that a UE is owed and the one that it owes, by its serial number
-	Uptime                       // there is one, with when the edge last ran while calls were due
-	Request                      // for a handover to this edge, while it waits for its turn, by its session
+	EdgeChannel   Kind = 48 + iota // how far the messages to and from another edge have got, by that edge
+	EdgeMessage                    // one that it has yet to acknowledge, in the order of sending
+	Verdicts                       // the one that a UE is owed and the one that it owes, by its serial number
+	Uptime                         // there is one, with when the edge last ran while calls were due
+	Request                        // for a handover to this edge, while it waits for its turn, by its session
+	BufferChannel                  // as EdgeChannel, for the packets that gNBs had buffered. It is of level 7.
+	BufferMessage                  // as EdgeMessage, likewise
 )
 
 // Those of NAS procedures and N3 paths are from 64.

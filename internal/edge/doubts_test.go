@@ -1,0 +1,194 @@
+package edge_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/edge/gtpu"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/admin"
+)
+
+// Bug 3144. The cut is too short for the path to go down, and ends with the takeover.
+func TestACutThatAnEdgeDiesInIsNotBilled(t *testing.T) {
+	for _, lasts := range []time.Duration{100 * ms, 460 * ms} {
+		for takeovers := 1; takeovers <= 3; takeovers++ {
+			t.Run(fmt.Sprint(lasts, takeovers), func(t *testing.T) {
+				r := newRig(t, federation.Access{}, nil)
+				p := r.served(r.a1)
+				r.download(p, 4*second)
+				r.wait(100 * ms)
+				r.a1.dead = true
+				r.trickle(p, lasts)
+				r.wait(10 * ms)
+				r.a1.dead = false
+				for range takeovers { // the UE is restored only by the last
+					r.a.takeOver(ms)
+					r.a.Yield(true)
+					r.wait(400 * ms)
+				}
+				r.a.Yield(false)
+				r.requireBilledAsHeard(p)
+			})
+		}
+	}
+}
+
+// Bug 4005. The gNB wakes and answers every request, and the process that reads those answers never saves its turn.
+func TestAnswersThatAPredecessorHasReadStillProveTheirPackets(t *testing.T) {
+	for _, stall := range []time.Duration{300 * ms, second} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.served(r.a1)
+		r.download(p, 4*second)
+		r.a1.wakesAt = r.Now().Add(stall)
+		r.a.blindUntil = r.Now().Add(stall + 10*ms)
+		r.trickle(p, stall)
+		r.wait(5 * ms)
+		read := r.a.backlog
+		r.a.backlog = nil
+		r.a.takeOver(0)
+		for _, d := range read {
+			gtpu.EachTrace(d.From, d.Data, func(each gtpu.Trace) { r.a.Overheard(r.Now(), each) })
+		}
+		r.download(p, second)
+		r.require(len(read) > 10, "it had read %d answers", len(read))
+		r.requireExactBills()
+	}
+}
+
+// The answer that would prove the packet is read behind it, and must not.
+func TestAForwardedPacketThatAPredecessorHasReadIsNotBilled(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	r.ping(p)
+	r.strand(p, r.b1, false)
+	r.a.blindUntil = r.Now().Add(30 * ms)
+	r.wait(25 * ms)
+	read := r.a.backlog
+	r.a.backlog = nil
+	r.a.takeOver(0)
+	for _, d := range read {
+		gtpu.EachTrace(d.From, d.Data, func(each gtpu.Trace) { r.a.Overheard(r.Now(), each) })
+	}
+	r.requireBilledAsHeard(p)
+	r.require(len(p.down.heard) == 1, "it has heard %d packets", len(p.down.heard))
+}
+
+// Bug 4003. The host drops the packets of a turn that has waited, and sends the rest.
+func TestPacketsThatHaveExpiredComeOffEveryBill(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p, sender := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1), r.served(r.b1)
+	p.Send(r.packet(sender, p.Address, sender.Address, 0, false))
+	hangUp := r.call(p)
+	r.wait(second)
+	r.a.dying = true
+	sender.Send(r.packet(p, sender.Address, p.Address, 1000, false))
+	r.trickle(p, 100*ms)
+	r.a.dying = false
+	var expired []udp.Label
+	for _, q := range r.a.outbox {
+		if q.label[0] != 0 {
+			expired = append(expired, q.label)
+		} else {
+			output{r.a}.N3(q.to, q.datagram)
+		}
+	}
+	r.a.outbox = nil
+	r.a.TakeBackExpired(r.Now(), expired)
+	r.wait(second)
+	hangUp()
+	r.require(len(expired) > 14, "%d packets have expired", len(expired))
+	r.requireBilledAsHeard(p)
+	r.require(r.finalBills()[sender.IMSI][0] == 0, "their sender is billed")
+	r.require(r.atHome(p).BalanceBytes == 1<<20-int64(p.up.sent+1+len(p.down.heard))*88, "its balance is %d", r.atHome(p).BalanceBytes)
+}
+
+// Bug 4102.
+func TestWhatAGNBHadYetToProveIsNotBilledIfItLeavesTheFileDuringARestart(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a2)
+	r.download(p, second)
+	r.wait(100 * ms)
+	r.a2.dead = true
+	r.download(p, second)
+	r.a.kill()
+	settings := r.file.Cores[r.a.id.Core()-1].Edge
+	settings.GNBs = settings.GNBs[:1]
+	var err error
+	r.Topology, err = federation.New(r.file)
+	r.require(err == nil, "%v", err)
+	r.a.resume()
+	r.a2.SetUp()
+	p.Camp(r.a1.GNB)
+	r.requireBilledAsHeard(p)
+}
+
+// Bug 4101. Some of the requests were lost in a cut, and the answers to the others in the edge's own socket.
+func TestACutThatMeetsAnOverflowIsNotBilled(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.download(p, 4*second)
+	r.a1.dead = true
+	r.trickle(p, 300*ms)
+	r.a.N3Overflowed()
+	r.a1.dead = false
+	r.download(p, second)
+	billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88
+	r.require(billed <= heard && billed+6*88 >= heard, "%d bytes are billed, for %d", billed, heard)
+}
+
+// Bug 3426. N3 comes back from a cut, and the successor writes off rounds of UEs that it has yet to restore.
+func TestAWriteOffAfterATakeoverRestoresNobody(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	phones := r.provisioned(40, admin.Subscriber{})
+	for _, p := range phones {
+		r.switchOn(p, r.a1)
+	}
+	r.download(phones[0], 4*second)
+	r.wait(100 * ms)
+	r.a1.dead = true
+	for _, p := range phones {
+		r.sendDown(p, p.Address, false)
+	}
+	r.wait(second)
+	r.a.takeOver(ms)
+	r.a.Yield(true)
+	r.a1.dead = false
+	r.Await(second, "the cut is written off", func() bool { return r.a.count(edge.WriteOffs) > 0 })
+	r.require(r.a.Unrestored() == len(phones), "only %d UEs are still to be restored", r.a.Unrestored())
+	r.a.takeOver(ms)
+	r.wait(second)
+	r.requireExactBills()
+}
+
+// Bug 4042. No connection's record is read twice for Error Indications, however many gNBs send them.
+func TestErrorIndicationsAfterATakeoverReadEachConnectionOnce(t *testing.T) {
+	const gnbs, each = 16, 2
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	listed := &file.Cores[slices.IndexFunc(file.Cores, func(c federation.Core) bool { return c.Edge != nil })].Edge.GNBs
+	for id := uint32(10); len(*listed) < gnbs; id++ {
+		*listed = append(*listed, federation.GNB{ID: id, Address: (*listed)[len(*listed)-1].Address.Next()})
+	}
+	r := newRigOf(t, file, nil)
+	cells := []*cell{r.a1, r.a2}
+	for len(cells) < gnbs {
+		cells = append(cells, r.listedCell(r.a, len(cells)))
+	}
+	r.wait(100 * ms)
+	for i := range gnbs * each {
+		r.served(cells[i%gnbs])
+	}
+	r.a.takeOver(ms)
+	r.a.Yield(true)
+	for i, c := range cells {
+		r.carry(c.address, r.a.n3, gtpu.AppendErrorIndication(nil, 12345, c.address))
+		r.wait(2 * ms)
+		r.require(r.a.HeadsRead() == (i+1)*each, "the first indications of %d gNBs have read %d records", i+1, r.a.HeadsRead())
+	}
+}

@@ -1,0 +1,21 @@
+# Bugs 4003 and 2546: old packets left after their UEs had gone
+
+**Found by** a model tester of starved edges. Both members were paused for 7 s, and another edge rescued their UEs. The turns that had waited for the mirror then left, and broke `single_owner`, `stale_rejected` and `profile_order` for up to 100 UEs of 100. That fits the untraced part of 2546.
+
+**Fix.**
+
+1. A turn's counted packets expire 250 ms after it began, with a mirror or without. The courier looks before each piece. It gives their labels to the loop before any later Echo Request leaves, so they come off the bill before an answer can prove them.
+2. Data that a gNB hands back over 50 ms after the UE's last packet is dropped and written off, as voice was. Data goes by its arrival, so an edge that is only slow to read loses none.
+3. Two gNBs of different edges no longer forward directly. No edge would see such a packet again, so [nothing else](late-proof.md#what-is-left-of-2546) could keep it from the UE.
+
+| option for the first | verdict |
+|---|---|
+| Begin the term again from its own records | Exact with no new code, but it stops a full edge for 200 ms just when that is short of time. |
+| Drop the turn's Echo Requests too | Their loss would write off two rounds of every UE. |
+| Expire after 60 ms | A full edge's ordinary turn can take 85. |
+
+**Cost.** Late data is lost, and forwarding between edges always takes the crosslink.
+
+**What is left.** A member can be paused between its last look and its system call, and N3 has no fence. That piece then reaches a gNB which the UE has left. The UE does not hear it. An expired packet stays billed if its gNB answers no Echo, or the member dies before its next turn is saved.
+
+**Tests.** `TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired`, `TestPacketsThatHaveExpiredComeOffEveryBill` and `TestDataThatReachesTheOldGNBLateIsNeitherHeardNorBilled`.

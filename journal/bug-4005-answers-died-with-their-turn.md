@@ -1,0 +1,18 @@
+# Bugs 4005 and 4100: answers died with their turn
+
+**Found by** a model tester of starved edges. A takeover struck as a stalled gNB's Echo Responses were read, and every call's bill was short: 469 kB in six takeovers. That fits the untraced bills of 2524. Bug 4100 is what the fix of 3104 had left: a deposed member that is paused between its check and its read takes its successor's answer.
+
+**Cause.** An answer is read once. Its reader's turn was never saved, so the successor saw a gap, and wrote those rounds off.
+
+| option | verdict |
+|---|---|
+| Copy the answers aside after each read, as N2's packets are | A pause strikes most often as a system call returns, which is before the copy. |
+| Peek, copy and then read | A member that wakes between the last two takes later datagrams unseen. |
+| Record how far the turn had read, and play the rest again whole | Exact for refusals and forwarded packets too, but a record in every turn. |
+| **Have the kernel write the batch into shared memory** | Chosen. It is there from the moment that it leaves the socket, which also closes 4100. |
+
+Each member then moves a trace of each answer, refusal and forwarded packet to a ring. A successor reads both members' before its own socket, and looks at the other's before each batch. An answer does no harm twice. A refusal or a forwarded packet of the last 200 ms may have been acted on or not, so that UE's unproven bytes come off the bill.
+
+**Cost.** Half a megabyte of shared memory for each member, and what its batches touch. It works only where the members share their sockets. On a link the answers are lost with the machine, and their packets go unbilled.
+
+**Tests.** `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead`, `TestAnswersThatAPredecessorHasReadStillProveTheirPackets` and `TestAForwardedPacketThatAPredecessorHasReadIsNotBilled`.

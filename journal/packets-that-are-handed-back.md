@@ -1,0 +1,28 @@
+# Packets that a gNB hands back
+
+**The problem.** A forwarded packet stayed billed from the source's first send, and the target kept its way open by four mechanisms: a list of what it had sent on each forwarding tunnel, a resend for each Error Indication, a wait before ending a PDU session, and another before releasing an inactive UE. Model testers found four faults in those ([4001](bug-4001-forwarded-packets-reached-a-stranger.md), 4004, 4021 and [4006](bug-4006-a-forwarded-buffer-held-up-handovers.md)), and the limits excused three more ways to lose such a packet.
+
+| option | verdict |
+|---|---|
+| Keep the target's list in the records | It mends 4004 alone, and a turn that is saved and not sent still loses a billed packet. |
+| Use only the ordinary tunnel, and leave the bill | It ends 4001 and 4021, and the same turn is still lost. |
+| Drop and write off every packet that comes back | Simplest. But a call would lose a frame in most conditional handovers, and one in a pause of speech would drop. |
+| Refuse all forwarding | A gNB's buffer would be lost, and it is billed. |
+| Refund a lost packet from the UE's next bytes | A count never falls, and there may be no next bytes. |
+| **Write it off at the source, and count it anew where it is sent** | Chosen. It then has a label, a round and a wallet like any other packet, so nothing of its own is needed at the target. |
+
+All but the last were only reasoned. `spec/handbacks.pml` is the model. The packet waits and travels as a record's body does, so it follows a UE through a second handover and pages an idle one. It has no number, so a source that passes it on keeps no copy.
+
+**What stays billed.** A packet that the gNB had answered for has been reported, and cannot come off. It is sent as it comes, on the ordinary tunnel, by a channel that outlasts a restart of either edge. It is lost and billed if the handover fails, a bar comes first, or a mirror takes over before the turn that has it has left. So are packets that PDCP has numbered, which must keep their tunnel, and all forwarded packets below level 7.
+
+**Cost.**
+
+- A late packet can follow newer ones, where the target gNB used to put it first for up to its own timer.
+- One that comes after the UE's credit has gone is dropped, and its bytes stay in the balance.
+- An unbilled one that waits at the target for its UE is lost in a takeover there.
+- Each packet of downlink writes one more word of its connection, and each that comes back unproven costs its source a checkpoint.
+- Level 7 has a new kind of body between edges, a second channel and two kinds of record.
+
+## A cancel that the target reads first
+
+An earlier patch had shown a packet that was billed and never heard, when a cancel followed the last state and the UE went on to the target all the same. A sweep of the cancel's moment repeats it, on this code too. The target refuses the UE, the source serves it again, and the *old gNB takes the packet*, having said by its cancel that it has the UE. That is the radio's loss, and no doubt of an edge's. `TestAPacketIsBilledOnceThoughTheTargetReadsACancelFirst` demands that one of the two gNBs has taken whatever is billed.
