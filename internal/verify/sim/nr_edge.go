@@ -159,7 +159,7 @@ func (s *site) N3(to netip.AddrPort, datagram []byte) {
 	if t, p := s.w.towerAt(to.Addr()), s.w.packetIn(m.Payload); m.Type == gtpu.EchoRequest {
 		t.noteRequest(m.Sequence)
 	} else if t != nil && p != nil {
-		p.sentTo = append(p.sentTo, t)
+		p.sentTo, p.handedBack = append(p.sentTo, t), false
 	}
 	s.w.carryOnN3(s.n3, to.Addr(), slices.Clone(datagram))
 }

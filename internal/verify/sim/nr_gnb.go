@@ -148,6 +148,9 @@ func (w *world) carryOnN3(from, to netip.Addr, datagram []byte) {
 	if sender != nil && m.Type == gtpu.ErrorIndication {
 		refused = sender.reading
 	}
+	if sender != nil && receiver == nil && m.Type == gtpu.GPDU && m.TEID&gtpu.Forwarding != 0 && sender.reading != nil {
+		sender.reading.handedBack = true
+	}
 	w.after(edgeDelay, func() {
 		if receiver != nil && !receiver.gnbDead && !receiver.off && receiver.n3Down == 0 {
 			receiver.reading = w.packetIn(m.Payload)
@@ -209,10 +212,11 @@ func (t *tower) doubts(at time.Duration) bool {
 }
 
 // unproven returns how many of the bytes an edge may write off. Only a world whose gNBs fail allows that for an unanswered request.
+// A packet that was handed back, and sent to no gNB since, has not been delivered.
 func (w *world) unproven(of *tally) (bytes uint64) {
 	for _, d := range of.deliveries {
 		p := w.packets[d.packet]
-		if slices.ContainsFunc(p.sentTo, func(t *tower) bool { return w.layout.troubledGNBs && t.doubts(d.at) || t.refused(p.to, d.at) }) {
+		if p.handedBack || slices.ContainsFunc(p.sentTo, func(t *tower) bool { return w.layout.troubledGNBs && t.doubts(d.at) || t.refused(p.to, d.at) }) {
 			bytes += d.bytes
 		}
 	}

@@ -37,6 +37,7 @@ type packet struct {
 	takenBy    *counter
 	countedFor *subscriber // by the last whole edge that sent it on N3
 	sentTo     []*tower
+	handedBack bool // the last gNB that was sent it has forwarded it to its edge
 	stranded   bool // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
 	unsent     bool // its UE had no gNB, and dropped it
 	excessive  bool // a gateway may clear its mark
