@@ -21,7 +21,11 @@ func (e *Edge) hearCore() (heard bool) {
 		case event.Kind == proxy.Dormant:
 			e.keepDormant(&event)
 		case event.Kind == proxy.DormantDropped:
-			e.dropDormant(event.Session)
+			e.dropDormant(event.Copy())
+		case event.Kind == proxy.Afresh:
+			e.nameCopiesFrom(event.Edge)
+		case event.Kind == proxy.Deciphered:
+			e.answerDeciphered(event.Deciphered)
 		case event.Kind == proxy.Heard:
 			e.heard(event.Edge, notes.Decode(event.Data))
 		case event.Kind == proxy.Planned:

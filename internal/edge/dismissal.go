@@ -3,7 +3,11 @@ package edge
 import (
 	"slices"
 
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
 	"baton/internal/edge/n2"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -18,7 +22,8 @@ import (
 // dismissalAsk asks whether the sender of a first message is to be dismissed.
 type dismissalAsk struct{ fetchNote }
 
-// dismissalNote says that it is. Otherwise there is no answer, and the fetch decides.
+// dismissalNote says that it is. Any edge could say so, so from level 7 it has the refusal under the UE's own key, and the UE judges that.
+// Otherwise there is no answer, and the fetch decides.
 type dismissalNote struct{ fetchNote }
 
 // askOfDismissal asks about the strangers that claim a name.
@@ -34,15 +39,43 @@ func (e *Edge) dismissalAsked(asker session.NodeID, note *dismissalAsk) {
 	if i < 0 {
 		return
 	}
-	if named[i].ending == nil {
-		e.leaveToAsker(named[i])
+	u, answer := named[i], &dismissalNote{fetchNote{conn: note.conn, name: note.name}}
+	if u.ending == nil {
+		e.leaveToAsker(u)
 	}
-	e.proxy.SayAtOnce(e.now, asker, notes.Append(nil, &dismissalNote{fetchNote{conn: note.conn, name: note.name}}))
+	if e.topology.AtLevel(level.V7) {
+		answer.pdu = e.sealedRefusal(u, note.pdu)
+	}
+	e.proxy.SayAtOnce(e.now, asker, notes.Append(nil, answer))
+}
+
+// sealedRefusal returns the answer to a first message that has a UE register afresh, or nil if none can be sealed.
+// The asker may not pass it on, so its count is one that has been skipped.
+func (e *Edge) sealedRefusal(u *ue, first []byte) []byte {
+	if !u.maySeal() || u.security.skipped >= maxSkipped {
+		return nil
+	}
+	var refusal nas.Message
+	switch cause := mmCause(ie.Cause5GMM_UEIdCannotBeDerivedByTheNw); new(u.security).openFirst(first).(type) {
+	case *nas.SvcReq:
+		refusal = &nas.SvcRej{Cause5GMM: cause}
+	case *nas.RegReq:
+		refusal = &nas.RegRej{Cause5GMM: cause}
+	default:
+		return nil
+	}
+	u.security.skipped++
+	return e.sealed(u, refusal)
 }
 
 func (e *Edge) dismissStranger(note *dismissalNote) {
-	if c := e.connection(note.conn); c != nil && c.fetch != nil && c.fetch.name == note.name && !c.fetch.rescue.isUnderWay(e.now) {
+	switch c := e.connection(note.conn); {
+	case c == nil || c.fetch == nil || c.fetch.name != note.name || c.fetch.rescue.isUnderWay(e.now):
+	case !e.topology.AtLevel(level.V7):
 		e.notFetched(c.fetch)
+	case isProtected(note.pdu) && len(note.pdu) <= maxFirstMessage && !c.fetch.dismissed:
+		c.fetch.dismissed = true
+		e.transport(c, note.pdu)
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 
 // dormant is the record of a UE that another edge has. This edge can rescue the UE from it: see rescue.go.
 type dormant struct {
-	session   session.ID
-	holder    session.NodeID
-	context   context
+	proxy.Copy
+	seal      proxy.Seal
+	context   context // or its outline, if it has a seal
 	service   session.Service
 	timer     timer
 	isDue     bool // the plan has it coming here
@@ -26,27 +26,32 @@ type dormant struct {
 const lateSpread = 2 * time.Second
 
 func (e *Edge) keepDormant(event *proxy.Event) {
-	d := e.dormants[event.Session]
+	d := e.dormants[event.Copy()]
 	if d == nil {
 		d = new(dormant)
 	}
-	e.dropDormant(event.Session)
+	e.dropDormant(event.Copy())
 	r := &e.keeper.ue
 	*r = record{}
 	var content wire.Coder = r
-	if event.Sealed {
-		content = (*outline)(&r.context)
+	if event.Seal != proxy.Unsealed {
+		content = &outline{&r.context, event.Seal}
 	}
 	if wire.Decode(event.Data, content) != nil {
 		return // its edge has kept nothing of it yet
 	}
-	*d = dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}
-	e.dormants[d.session] = d
+	*d = dormant{Copy: event.Copy(), seal: event.Seal, context: r.context, service: r.service, isDue: r.leavesByUnixMs != 0}
+	if d.seal == proxy.Sealed && d.PassedBy != 0 && !slices.Contains(e.keepersOf(d.context.tmsi), d.PassedBy) {
+		return // any edge can get such a copy, and pass it on when it is stale
+	}
+	e.dormants[d.Copy] = d
 	for _, name := range d.context.names() {
-		e.dormantNames[name] = append(e.dormantNames[name], d)
+		if count(e.dormantNames[name], func(other *dormant) bool { return other.Holder == d.Holder && other.PassedBy == d.PassedBy }) < maxLeads {
+			e.dormantNames[name] = append(e.dormantNames[name], d)
+		}
 	}
 	for _, f := range slices.Concat(e.fetches[d.context.tmsi], e.fetches[d.context.formerTMSI]) {
-		if f.orphaned && f.rescue == nil { // its keeper has passed it on
+		if f.orphaned && f.rescue == nil && (!f.coming || f.overrules()) { // its keeper has passed it on
 			e.startRescue(f)
 		}
 	}
@@ -56,18 +61,21 @@ func (e *Edge) keepDormant(event *proxy.Event) {
 	}
 }
 
-// dormantFor returns the copy that verifies a connection's first message, or nil.
-func (e *Edge) dormantFor(name n2.TMSI, pdu []byte) *dormant {
-	for _, d := range e.dormantNames[name] {
-		if e.proxy.PrefersDormant(d.session) && d.context.opensWith(pdu) {
-			return d
+// dormantsFor returns the copies that verify a connection's first message, and those under its name that have no keys to tell by. The latest is first.
+func (e *Edge) dormantsFor(name n2.TMSI, pdu []byte) (found []*dormant) {
+	for _, d := range slices.Backward(e.dormantNames[name]) {
+		if e.proxy.IsAhead(d.Copy) && (d.seal == proxy.Sealed && isProtected(pdu) || d.seal != proxy.Sealed && d.context.opensWith(pdu)) {
+			found = append(found, d)
 		}
 	}
-	return nil
+	return found
 }
 
+// staysSealed reports whether it is a keeper's copy of a roamer, whose home can lock no key with an answer that only its partner knows.
+func (d *dormant) staysSealed() bool { return d.context.roamer && d.seal != proxy.Unsealed }
+
 func (e *Edge) callLate(d *dormant, tries int) {
-	if cameAt := e.plan.cameAt[d.holder]; cameAt != 0 && e.now.Sub(cameAt) < fetchWait {
+	if cameAt := e.plan.cameAt[d.Holder]; cameAt != 0 && e.now.Sub(cameAt) < fetchWait {
 		e.after(&d.timer, pagingWait, func() { e.callLate(d, tries) })
 		return
 	}
@@ -79,13 +87,13 @@ func (e *Edge) callLate(d *dormant, tries int) {
 	}
 }
 
-func (e *Edge) dropDormant(id session.ID) {
-	d := e.dormants[id]
+func (e *Edge) dropDormant(c proxy.Copy) {
+	d := e.dormants[c]
 	if d == nil {
 		return
 	}
 	e.stop(&d.timer)
-	delete(e.dormants, id)
+	delete(e.dormants, c)
 	for _, name := range d.context.names() {
 		remove(e.dormantNames, name, d)
 	}

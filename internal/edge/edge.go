@@ -84,7 +84,7 @@ type Edge struct {
 	bySubscriber map[session.IMSI]*ue // see successors.go
 	residents    []*ue                // those that are registered
 	unclaimed    unclaimed
-	dormants     map[session.ID]*dormant
+	dormants     map[proxy.Copy]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
 	missedAt     map[session.NodeID]mono.Time // when a fetch first missed an edge, since that was last heard
@@ -150,7 +150,7 @@ func blank(cfg mesh.Config, out Output) *Edge {
 		byDownlink:   map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
 		missedAt:     map[session.NodeID]mono.Time{},
-		dormants:     map[session.ID]*dormant{},
+		dormants:     map[proxy.Copy]*dormant{},
 		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},
 		callers:      map[session.Address]*ue{},

@@ -224,9 +224,16 @@ func (s *Lanes) KeyOfFirst() (kamf [32]byte, id session.ID) {
 	return u.security.kamf, u.sessionID
 }
 
+// SecretsOfFirst returns every key of the edge's one UE.
+func (s *Lanes) SecretsOfFirst() map[string][]byte {
+	u := s.first().residents[0]
+	keys := u.security.keys()
+	return map[string][]byte{"K_AMF": slices.Clone(u.security.kamf[:]), "K_NASenc": keys.Enc[:], "K_NASint": keys.Int[:], "NH": slices.Clone(u.security.hop.NH[:])}
+}
+
 // CopyOf returns the record that a keeper has of a session, and its lane's Proxy.
 func (s *Lanes) CopyOf(id session.ID) ([]byte, *proxy.Proxy) {
-	e := s.rouse(s.lanes[slices.IndexFunc(s.lanes[:], func(l *lane) bool { return l.proxy.Knows(id) })])
+	e := s.rouse(s.lanes[slices.IndexFunc(s.lanes[:], func(l *lane) bool { return l.proxy.KeepsCopy(id) })])
 	return e.records().Get(records.Dormant, uint64(id)), e.proxy
 }
 

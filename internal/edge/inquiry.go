@@ -10,8 +10,11 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
+	"baton/internal/protocol/nassec"
 	"baton/internal/protocol/peer"
 )
 
@@ -22,6 +25,9 @@ import (
 //	            -- fetchNote ------------>          -- AskVector ->
 //	UE <- Authentication Request <- challengeNote   <- Vector ----
 //	UE -> Authentication Response -> answerNote ->  checks RES*, and moves the UE
+//
+// The home marks the challenge for that asker and that holder, and no edge relays any other. So an edge that has only been shown the
+// UE's message cannot have the SIM answer for it. spec/keepers.pml is the model.
 //
 // Until then the UE is not disturbed where it is. It keeps its keys, since no Security Mode Command follows.
 //
@@ -69,7 +75,7 @@ func (all inquiries) awaiting(asker session.NodeID, note *answerNote) *inquiry {
 // inquire starts or goes on with the inquiry for a fetch, and reports whether it may still succeed.
 func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 	if !u.isGivenUp() {
-		return e.challengeAt(asker, note, &u.inquiries, &u.context, u.sessionID)
+		return e.challengeAt(asker, note, &u.inquiries, &u.context, proxy.Copy{Session: u.sessionID})
 	}
 	if u.inquiries.by(asker) == nil { // its next holder will challenge it
 		u.inquiries = append(u.inquiries, &inquiry{asker: asker, conn: note.conn})
@@ -77,17 +83,27 @@ func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 	return true
 }
 
-// copyAsked returns the edge from which this one has a copy of a stranger, or zero. If the asker cannot reach that edge, it is
-// passed the copy once the SIM has answered there.
-func (e *Edge) copyAsked(asker session.NodeID, note *fetchNote) session.NodeID {
-	d := e.dormantFor(note.name, note.pdu)
-	if d == nil || note.orphaned && !e.challengeAt(asker, note, &d.inquiries, &d.context, d.session) {
-		return 0
+// copyAsked returns the edges from which this one has copies that may be of a stranger. If the asker wants those, it is passed each: at once
+// if it shows no key, and otherwise when the SIM has answered there.
+func (e *Edge) copyAsked(asker session.NodeID, note *fetchNote) (holders []session.NodeID) {
+	for _, d := range e.dormantsFor(note.name, note.pdu) {
+		switch {
+		case d.PassedBy != 0:
+			continue
+		case !note.orphaned:
+		case d.seal == proxy.Sealed && !d.staysSealed():
+			e.proxy.PassCopy(e.now, d.Copy, asker)
+		case d.seal == proxy.Sealed || !e.challengeAt(asker, note, &d.inquiries, &d.context, d.Copy):
+			continue
+		}
+		if !slices.Contains(holders, d.Holder) {
+			holders = append(holders, d.Holder)
+		}
 	}
-	return d.holder
+	return holders
 }
 
-func (e *Edge) challengeAt(asker session.NodeID, note *fetchNote, all *inquiries, x *context, id session.ID) bool {
+func (e *Edge) challengeAt(asker session.NodeID, note *fetchNote, all *inquiries, x *context, of proxy.Copy) bool {
 	q, conn := all.by(asker), note.conn
 	switch {
 	case x.roamer, x.unauthenticated(): // it proves itself by registering afresh
@@ -104,7 +120,7 @@ func (e *Edge) challengeAt(asker session.NodeID, note *fetchNote, all *inquiries
 		return true
 	}
 	*q = inquiry{asker: asker, conn: conn, inUse: x.verifier(note.pdu).ksi, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
-	e.proxy.AskVector(e.now, id, q.number)
+	e.proxy.AskVector(e.now, of, q.number, asker)
 	return true
 }
 
@@ -117,13 +133,15 @@ func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
 
 // vectorGivenForCopy does the same for a keeper. The home refuses a copy that the session has outrun.
 func (e *Edge) vectorGivenForCopy(v *peer.Vector) {
-	switch d := e.dormants[v.Held.ID]; {
-	case d == nil:
-	case v.Cause == session.CauseNone:
-		e.passVectorOn(v, d.inquiries, &d.context)
-	default:
-		for _, q := range d.inquiries {
-			q.failed = q.failed || q.number == v.Number
+	for _, c := range e.proxy.CopiesOf(v.Held.ID) {
+		switch d := e.dormants[c]; {
+		case d == nil:
+		case v.Cause == session.CauseNone:
+			e.passVectorOn(v, d.inquiries, &d.context)
+		default:
+			for _, q := range d.inquiries {
+				q.failed = q.failed || q.number == v.Number
+			}
 		}
 	}
 }
@@ -141,12 +159,30 @@ func (e *Edge) passChallengeOn(q *inquiry) {
 	e.proxy.Say(e.now, q.asker, notes.Append(nil, &challengeNote{conn: q.conn, ksi: q.ksi, rand: q.vector.RAND, autn: q.vector.AUTN}))
 }
 
+// challenger is an edge whose challenges a stranger has been put.
+type challenger struct {
+	edge  session.NodeID
+	rand  [16]byte // of the last
+	at    mono.Time
+	count int
+}
+
 // relayChallenge puts a holder's challenge to a stranger. It is plain, which a UE takes on a new connection (TS 24.501 4.4.4.2).
+// Any edge can make one up, and a UE leaves its cell when it has refused a third. So that is put only if it has refused none.
 func (e *Edge) relayChallenge(holder session.NodeID, f *fetch, note *challengeNote) {
-	if note.rand != f.relayed {
-		f.challenger, f.relayed = holder, note.rand
-		e.putChallenge(f, note.ksi, note.rand, note.autn)
+	if e.topology.AtLevel(level.V7) && !aka.IsMarked(note.rand, holder, e.self) {
+		return
 	}
+	i := slices.IndexFunc(f.challengers, func(c challenger) bool { return c.edge == holder })
+	if i < 0 {
+		i, f.challengers = len(f.challengers), append(f.challengers, challenger{edge: holder})
+	}
+	c := &f.challengers[i]
+	if note.rand == c.rand || c.count >= maxRefusals && (f.refusals > 0 || e.now.Sub(c.at) < fetchWait) {
+		return
+	}
+	*c, f.challenger, f.relayed = challenger{holder, note.rand, e.now, c.count + 1}, holder, note.rand
+	e.putChallenge(f, note.ksi, note.rand, note.autn)
 }
 
 func (e *Edge) putChallenge(f *fetch, ksi uint8, rand, autn [16]byte) {
@@ -173,6 +209,9 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 		e.rescueAnswered(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
 		f.answer = slices.Clone(pdu)
+		if a := nassec.AnswerIn(unverified(pdu)); a.Given && a.RESStar == nil {
+			f.refusals++
+		}
 		e.passAnswerOn(f)
 	}
 }
@@ -182,7 +221,9 @@ func (e *Edge) passAnswerOn(f *fetch) {
 	if !f.isAmbiguous() {
 		note.rand = f.relayed
 	}
-	e.proxy.Say(e.now, f.challenger, notes.Append(nil, note))
+	for _, c := range f.challengers {
+		e.proxy.Say(e.now, c.edge, notes.Append(nil, note))
+	}
 }
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
@@ -200,7 +241,7 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 	for _, d := range e.dormantNames[note.name] {
 		if q := d.inquiries.awaiting(asker, note); q != nil && e.proves(q, &d.context, note) {
 			d.inquiries = nil
-			e.proxy.PassCopy(e.now, d.session, asker)
+			e.proxy.PassCopy(e.now, d.Copy, asker)
 		}
 	}
 }
@@ -214,38 +255,25 @@ func (e *Edge) proves(q *inquiry, x *context, note *answerNote) bool {
 	if keys == nil {
 		return false
 	}
-	answered, resStar := answerIn(*keys, note.pdu, q.vector)
-	if answered && resStar == nil && note.rand == q.vector.RAND {
+	answer := answerIn(*keys, note.pdu)
+	right := isRight(answer, q.vector)
+	if answer.Given && !right && note.rand == q.vector.RAND {
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
 	}
-	return resStar != nil
+	return right
 }
 
-// answerIn reports whether a message answers a challenge, and returns its RES* if that is right. A request that has crossed
-// the challenge is no answer. Nor is a refusal of its ngKSI, since the next challenge has another.
-func answerIn(trial security, pdu []byte, v *peer.Vector) (answered bool, resStar *[16]byte) {
-	answered, resStar = responseIn(trial, pdu)
-	if resStar != nil {
-		if hashed := aka.HRESStar(v.RAND, *resStar); subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) != 1 {
-			return true, nil
-		}
-	}
-	return answered, resStar
-}
-
-// responseIn is answerIn for any RES*, right or wrong.
-func responseIn(trial security, pdu []byte) (answered bool, resStar *[16]byte) {
+// answerIn reads a message that may answer a challenge. It is no answer if it is a request that has crossed that.
+func answerIn(trial security, pdu []byte) nassec.Answer {
 	plain, _ := trial.open(pdu)
-	m, _ := parseMM(plain)
-	switch m := m.(type) {
-	case *nas.AuthFailure:
-		return m.Cause5GMM.Value != ie.Cause5GMM_NgksiAlreadyInUse, nil
-	case *nas.AuthRsp:
-		if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != len(resStar) {
-			return true, nil
-		}
-		return true, (*[16]byte)(m.AuthRspParam.Res)
+	return nassec.AnswerIn(plain)
+}
+
+func isRight(a nassec.Answer, v *peer.Vector) bool {
+	if a.RESStar == nil {
+		return false
 	}
-	return false, nil
+	hashed := aka.HRESStar(v.RAND, *a.RESStar)
+	return subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) == 1
 }

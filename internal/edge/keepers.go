@@ -9,6 +9,7 @@ import (
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
+	"baton/internal/protocol/nassec"
 )
 
 // A UE may leave its satellite with no move announced, and that satellite may be cut off. So every UE has a standby edge, which has a
@@ -66,78 +67,117 @@ func (e *Edge) chooseStandby(u *ue) {
 }
 
 // likelyToKnow returns the other edges that are asked first about a stranger.
-func (e *Edge) likelyToKnow(f *fetch) []session.NodeID {
-	keepers := e.keepersOf(f.name)
-	edges := slices.Clone(keepers[:min(len(keepers), keepersAsked)])
-	if d := e.dormantFor(f.name, f.message.NAS); d != nil {
-		edges = []session.NodeID{d.holder}
+func (e *Edge) likelyToKnow(f *fetch) (edges []session.NodeID) {
+	verified := false
+	for _, d := range e.dormantsFor(f.name, f.message.NAS) {
+		edges, verified = append(edges, d.Holder), verified || d.seal != proxy.Sealed
 	}
-	return slices.DeleteFunc(edges, func(edge session.NodeID) bool { return edge == e.self })
+	if keepers := e.keepersOf(f.name); !verified {
+		edges = append(edges, keepers[:min(len(keepers), keepersAsked)]...)
+	}
+	slices.Sort(edges)
+	return slices.DeleteFunc(slices.Compact(edges), func(edge session.NodeID) bool { return edge == e.self })
 }
 
 // sought takes a home's word that packets wait for a session whose core it has lost. The UE may be under any edge by now.
 func (e *Edge) sought(id session.ID) {
-	d := e.dormants[id]
-	if d == nil {
-		return
-	}
-	names := &pageNote{name: d.context.tmsi, formerName: d.context.formerTMSI}
-	e.pageThrough(slices.DeleteFunc(e.otherEdges(), func(edge session.NodeID) bool { return edge == d.holder }), names)
-	for _, g := range e.gnbs {
-		e.pageAt(g, names)
+	for _, c := range e.proxy.CopiesOf(id) {
+		d := e.dormants[c]
+		if d == nil {
+			continue
+		}
+		names := &pageNote{name: d.context.tmsi, formerName: d.context.formerTMSI}
+		e.pageThrough(slices.DeleteFunc(e.otherEdges(), func(edge session.NodeID) bool { return edge == d.Holder }), names)
+		for _, g := range e.gnbs {
+			e.pageAt(g, names)
+		}
 	}
 }
 
-// outline is what a keeper can read of a UE's context. It has the NAS keys, as any former edge may, and not K_AMF, from which come
-// the keys of the radio and of the session's usage. The rest is sealed: see proxy/sealed.go.
-type outline context
+// keptNote tells an edge that has begun afresh the names of UEs that it had. It searches for each, and rescues those that answer.
+type keptNote struct{ names []pageNote }
+
+func (n *keptNote) Code(c *wire.Codec) {
+	wire.List(c, &n.names, (*pageNote).Code)
+	if len(n.names) > namesPerNote {
+		c.Fail()
+	}
+}
+
+const namesPerNote = 64
+
+func (e *Edge) nameCopiesFrom(holder session.NodeID) {
+	var all []pageNote
+	for c := range e.proxy.CopiesFrom(holder) {
+		if d := e.dormants[c]; d != nil && c.PassedBy == 0 {
+			all = append(all, pageNote{name: d.context.tmsi, formerName: d.context.formerTMSI})
+		}
+	}
+	for names := range slices.Chunk(all, namesPerNote) {
+		e.proxy.Say(e.now, holder, notes.Append(nil, &keptNote{names}))
+	}
+}
+
+func (e *Edge) copiesNamed(note *keptNote) {
+	for _, n := range note.names {
+		if e.proxy.BeganAfresh(e.now) && e.search.byName[n.name] == nil && len(e.withName(n.name)) == 0 {
+			e.resumeSearch(&untold{pageNote: n})
+		}
+	}
+}
+
+// outline is what a keeper can read of a UE's context: its names, and what a challenge must not repeat. Below level 7 it has the
+// NAS keys too. The rest is sealed: see proxy/sealed.go.
+type outline struct {
+	*context
+	seal proxy.Seal
+}
 
 // Code implements wire.Coder.
 func (x *outline) Code(c *wire.Codec) {
-	x.security.codeNASKeys(c)
+	code := (*security).codeKeySet
+	if x.seal == proxy.KeysInTheClear {
+		code = (*security).codeNASKeys
+	}
+	code(&x.security, c)
 	if wire.Optional(c, &x.former) {
-		x.former.codeNASKeys(c)
+		code(x.former, c)
 	}
 	wire.Int(c, &x.tmsi)
 	wire.Int(c, &x.formerTMSI)
 	wire.Int(c, &x.challenges)
 	c.Bool(&x.roamer)
-	if c.Reading() && (*context)(x).unauthenticated() {
+	if c.Reading() && x.unauthenticated() {
 		c.Fail()
 	}
 }
 
-// isOutline reports whether a context has been read from one.
-func (x *context) isOutline() bool { return x.security.kamf == [32]byte{} && !x.unauthenticated() }
-
-// staysSealed reports whether it is the outline of a roamer, whose home can lock no key with an answer that only its partner knows.
-func (x *context) staysSealed() bool { return x.roamer && x.isOutline() }
-
 // appendOutline is a proxy.Outline. The UE may have changed since its record, and lends that only its keys.
-func (e *Edge) appendOutline(buf []byte, phone proxy.UE, data []byte) []byte {
+func (e *Edge) appendOutline(buf []byte, phone proxy.UE, data []byte, as proxy.Seal) ([]byte, []nassec.Keys) {
 	r := &e.keeper.outlined
 	if *r = (record{}); wire.Decode(data, r) != nil {
-		return buf
+		return buf, nil
 	}
+	x := &r.context
 	if u := e.byPhone[phone]; u != nil {
-		r.context.security.borrowNASKeys(&u.security)
+		x.security.borrowNASKeys(&u.security)
 	}
-	return wire.Append(buf, (*outline)(&r.context))
+	keys := []nassec.Keys{x.security.keys()}
+	if x.former != nil {
+		keys = append(keys, x.former.keys())
+	}
+	return wire.Append(buf, &outline{x, as}), keys
 }
 
 // unseal gives a rescue the whole of its copy, once the SIM has answered. It fails if a later epoch's copy has come since the challenge.
 func (e *Edge) unseal(f *fetch) bool {
 	r := f.rescue
 	var whole record
-	if wire.Decode(e.proxy.Unseal(r.session, r.vector.LockedKey.LockedBy(r.kamf)), &whole) != nil {
-		return false
-	}
-	keys := whole.context.verifier(f.message.NAS)
-	if keys == nil {
+	if wire.Decode(e.proxy.Unseal(r.from, r.copyKey), &whole) != nil || !whole.context.opensWith(f.message.NAS) {
 		return false
 	}
 	whole.context.challenges = r.context.challenges
-	r.context, r.service, r.after = whole.context, whole.service, *keys
-	r.after.openFirst(f.message.NAS)
+	r.context, r.service, r.seal = whole.context, whole.service, proxy.Unsealed
+	r.readFirst(f.message.NAS)
 	return true
 }

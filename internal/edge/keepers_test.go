@@ -13,6 +13,7 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -101,7 +102,9 @@ func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
 }
 
 func TestAKeeperPassesNoCopyToAnEdgeThatHasOnlyTheUEsKeys(t *testing.T) {
-	r := newWideRig(t)
+	file := wideFile()
+	file.Level = level.V6 // from then on that copy shows no key, and any edge is passed it
+	r := newWideRigOf(t, file)
 	p, thief := r.sleepers(1, 7)[0], r.newPhone()
 	at := r.under(false)
 	r.cutOffWithCore()
@@ -115,6 +118,24 @@ func TestAKeeperPassesNoCopyToAnEdgeThatHasOnlyTheUEsKeys(t *testing.T) {
 	r.require(at.site.Copies()+int(at.site.count(edge.Rescues)) == 0, "the thief's edge has been given the copy")
 }
 
+func TestAnEdgeThatHasOnlyTheUEsKeysOpensNoCopy(t *testing.T) {
+	r := newWideRig(t)
+	p, thief := r.sleepers(1, 7)[0], r.newPhone()
+	at := r.under(false)
+	r.cutOffWithCore()
+	thief.StealContext(p.UE, at.GNB)
+	thief.IgnoresNAS = true
+	thief.Update(false)
+	r.wait(1500 * ms)
+	thief.SendProtected(&nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: make([]byte, 16)}})
+	r.wait(10 * second)
+	r.require(at.site.count(edge.AuthenticationsFailed) == 1 && at.site.count(edge.Rescues) == 0, "%v", at.site.Status().Counters)
+	r.Drop = nil
+	r.wait(3 * second)
+	r.ping(p)
+	r.requireUnbroken(p)
+}
+
 // Bug 2720.
 func TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM(t *testing.T) {
 	r := newWideRig(t)
@@ -124,7 +145,7 @@ func TestAKeeperCannotTakeASessionWithNoAnswerFromItsSIM(t *testing.T) {
 	keeper.do(func() {
 		kept, proxy := keeper.CopyOf(id)
 		r.require(len(kept) > 0 && !bytes.Contains(kept, kamf[:]) && !bytes.Contains(kept, p.IMSI[:]), "the keeper can read K_AMF or the IMSI")
-		r.require(proxy.Unseal(id, session.Key{}) == nil && proxy.Rescue(r.Now(), id) == 0, "the keeper has gone on from its copy")
+		r.require(proxy.Unseal(proxy.LatestCopy(id), session.Key{}) == nil && proxy.Rescue(r.Now(), proxy.LatestCopy(id)) == 0, "the keeper has gone on from its copy")
 	})
 	r.wait(3 * second)
 	r.require(r.a.Status().Registered == 1, "its own edge has lost it")
@@ -204,7 +225,7 @@ func (r *rig) requireKeptAt(at *cell, crowd []*phone) {
 // Bug 4031. The rescuer's core stalls, so no UE has had its new key when it goes back and is renamed.
 func TestAnyNumberOfHalfRescuedUEsMayGoBack(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
-	r.a.Processors = 1 // so that they share a lane
+	r.inOneLane()
 	crowd := r.sleepers(100, 7)
 	r.announce(r.a, r.b, 7, 3*time.Minute, 5*second)
 	r.wait(3 * second)
@@ -230,4 +251,50 @@ func TestAnyNumberOfHalfRescuedUEsMayGoBack(t *testing.T) {
 	r.Drop = nil
 	r.wait(10 * second)
 	r.requireKeptAt(r.a1, crowd)
+}
+
+// Bug 4165.
+func TestAnEdgeThatComesBackEmptyGetsItsUEsFromTheirKeepers(t *testing.T) {
+	for name, c := range map[string]struct{ losesDisk, elsewhere, connected, thirdIsLost bool }{
+		"by its own list of names":           {},
+		"with no disk":                       {losesDisk: true},
+		"under another edge":                 {losesDisk: true, elsewhere: true},
+		"connected":                          {connected: true},
+		"while another edge is out of reach": {thirdIsLost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigOfThree(t)
+			if c.thirdIsLost {
+				r.c1.site.kill()
+				r.wait(10 * second)
+			}
+			crowd := r.sleepers(10, 7)
+			for _, p := range crowd {
+				if r.ping(p); !c.connected {
+					r.sleep(p)
+				}
+				if c.elsewhere {
+					p.Camp(r.b1.GNB)
+				}
+			}
+			r.wait(second)
+			r.killWithItsMachine(func() {
+				if c.losesDisk {
+					r.a.names = nil
+				}
+			})
+			r.Await(10*second, "all are rescued, though none has spoken", func() bool {
+				return int(r.a.count(edge.Rescues)+r.b.count(edge.Rescues)) == len(crowd)
+			})
+			r.wait(second)
+			for _, p := range crowd {
+				r.sendDown(p, p.Address, false) // as after any rescue, it is refused if its gateway still has the stamp of the lost flow
+				r.wait(50 * ms)
+				r.reach(p, second)
+				r.ping(p)
+				r.requireUnbroken(p)
+			}
+			r.requireExactBills()
+		})
+	}
 }

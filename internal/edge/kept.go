@@ -242,7 +242,7 @@ func (r *registration) code(c *wire.Codec) {
 	}
 }
 
-// code leaves out all that the other edges have answered, and a rescue that awaits a home or a roamer's partner.
+// code leaves out all that the other edges have answered, and a rescue that awaits a home, a roamer's partner or the key of its copy.
 func (f *fetch) code(c *wire.Codec) {
 	codeFirstMessage(c, &f.message)
 	wire.Int(c, &f.name)
@@ -251,14 +251,14 @@ func (f *fetch) code(c *wire.Codec) {
 	wire.Int(c, &f.challenges)
 	c.Bytes(&f.answer)
 	r := f.rescue
-	if r != nil && (r.vector == nil || r.context.roamer && r.ue == nil) {
+	if r != nil && (r.vector == nil || r.seal != proxy.Unsealed || r.context.roamer && r.ue == nil) {
 		r = nil
 	}
 	if !wire.Optional(c, &r) {
 		return
 	}
 	f.rescue = r
-	wire.Int(c, &r.session)
+	wire.Int(c, &r.from.Session)
 	r.context.Code(c)
 	r.service.Code(c)
 	wire.Int(c, &r.ksi)

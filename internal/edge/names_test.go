@@ -38,7 +38,9 @@ func TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory(t *testing.T) {
 			r.a.kill()
 			r.reboot(r.a)
 			r.killWithItsMachine(func() {})
-			requireReached(r, p)
+			r.Await(4*second, "the UE has been rescued", func() bool { return r.a.count(edge.Rescues) == 1 })
+			r.reach(p, second)
+			r.requireUnbroken(p)
 		}},
 		{"but a restart that keeps the memory pages nobody", func(r *rig) {
 			p := r.served(r.a1)

@@ -7,6 +7,8 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -17,25 +19,31 @@ import (
 
 // fetch is a connection's first message, kept while the other edges are asked who sent it.
 type fetch struct {
-	conn           *connection
-	message        *n2.InitialUEMessage
-	name           n2.TMSI
-	rounds         int
-	silent         []session.NodeID // the edges that have not answered in this round
-	wide           bool             // all edges have been asked
-	keeper, copyOf session.NodeID   // an edge that has a copy of the UE, and the one that it has that from; or zero
-	orphaned       bool             // the latter is out of reach, so the keeper has been asked for its copy
-	coming         bool             // one has said that it has the UE
-	holder         session.NodeID   // the last that has, since all were asked. Only it is asked again.
-	claimed        bool             // in any round
-	deniedIn       int              // the round in which all had said that they do not, if none has claimed it since; or zero
-	slow           bool             // one that the mesh reaches has left a round unanswered
-	rescue         *rescue          // once none has, and a copy here has verified it
-	refused        bool             // the home has said that this copy is old
-	challenger     session.NodeID   // the edge that has challenged it
-	relayed        [16]byte         // the RAND of that challenge
-	challenges     int              // how many it has been put, by any edge
-	answer         []byte           // the last message that has been passed on to that edge
+	conn        *connection
+	message     *n2.InitialUEMessage
+	name        n2.TMSI
+	rounds      int
+	silent      []session.NodeID // the edges that have not answered in this round
+	wide        bool             // all edges have been asked
+	leads       []lead
+	namedAt     []session.NodeID // the edges that have a UE under its name
+	orphaned    bool             // some copy's holder has lost it, so that copy is wanted
+	forsaken    bool             // no edge that answers has it
+	doubted     bool             // all have been asked again after trustedRounds
+	coming      bool             // one has said that it has the UE
+	holder      session.NodeID   // the last that has, since all were asked. Only it is asked again.
+	claimed     bool             // in any round
+	deniedIn    int              // the round in which all had said that they do not, if none has claimed it since; or zero
+	slow        bool             // one that the mesh reaches has left a round unanswered
+	rescue      *rescue          // once none has, and a copy here has verified it
+	refused     []proxy.Copy     // the home has said that these are old, or not its own
+	dismissed   bool             // it has been passed a refusal
+	challengers []challenger
+	refusals    int            // of challenges, as far as they could be read
+	challenger  session.NodeID // the last of those edges
+	relayed     [16]byte       // the RAND of that challenge
+	challenges  int            // how many it has been put, by any edge
+	answer      []byte         // the last message that has been passed on to that edge
 }
 
 const (
@@ -79,7 +87,7 @@ func (e *Edge) askFirst(f *fetch) {
 	}
 	e.question(f, f.silent...)
 	e.after(&f.conn.timer, keepersWait, func() {
-		if !f.coming && f.copyOf == 0 && e.dormantFor(f.name, f.message.NAS) == nil {
+		if !f.coming && !slices.ContainsFunc(f.leads, func(l lead) bool { return l.holder != e.self }) && len(e.dormantsFor(f.name, f.message.NAS)) == 0 {
 			e.askAround(f)
 			return
 		}
@@ -135,10 +143,13 @@ func (e *Edge) beginRound(f *fetch) {
 // is behind has yet to read the last question, and is asked only at doubling intervals, in case it has lost that.
 func (e *Edge) askAgain(f *fetch, someBehind bool) {
 	switch {
-	case f.coming:
+	case f.rounds >= trustedRounds && !f.doubted && (f.coming || !f.wide): // one edge may have kept it from asking the others
+		f.doubted = true
+		e.askAround(f)
+	case f.coming && !f.overrules():
 		e.ask(f, []session.NodeID{f.holder})
 	case f.orphaned && f.rescue == nil:
-		e.ask(f, []session.NodeID{f.copyOf, f.keeper})
+		e.askForCopies(f)
 	case !f.wide && f.rescue != nil:
 		e.ask(f, f.silent)
 	case someBehind && bits.OnesCount(uint(f.rounds+1)) > 1:
@@ -152,21 +163,23 @@ func (e *Edge) askAgain(f *fetch, someBehind bool) {
 
 func (e *Edge) endRound(f *fetch) {
 	if f.rescue.isUnderWay(e.now) {
+		e.askToDecipher(f)
 		e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
 		return
 	}
 	failed := f.rescue != nil && f.rescue.vector != nil
 	// An edge that is only behind may well have the UE. If that were rescued, its edge would go on to deliver its backlog under the old epoch.
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
-	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
-	mayAnswer := func(edge session.NodeID) bool { return edge == f.copyOf || e.proxy.Mesh().ReadsQuestions(edge) }
+	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.Holder) })
+	mayAnswer := func(edge session.NodeID) bool { return f.namesHolder(edge) || e.proxy.Mesh().ReadsQuestions(edge) }
 	mayBeStalled := func(edge session.NodeID) bool {
 		return (mayAnswer(edge) || !slices.Contains(behind, edge)) && e.mayBeStalled(edge)
 	}
 	f.slow = f.slow || slices.ContainsFunc(behind, mayAnswer)
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
-	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
-	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
+	f.orphaned = e.isOrphaned(f)
+	awaited := f.coming || heldBehind
+	lives := failed || (!awaited || f.overrules()) && e.startRescue(f) || awaited || f.orphaned && !f.forsaken || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
 		slices.ContainsFunc(f.silent, mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
@@ -174,7 +187,7 @@ func (e *Edge) endRound(f *fetch) {
 	case lives:
 		e.release(f.conn, n2.NASUnspecified) // it is not told to give its session up
 	default:
-		e.notFetched(f)
+		e.giveUp(f)
 	}
 }
 
@@ -182,11 +195,9 @@ func (e *Edge) endRound(f *fetch) {
 func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	switch note := note.(type) {
 	case *fetchNote:
-		answer := &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(from, note)}
-		if !answer.holds {
-			answer.copyOf = e.copyAsked(from, note)
-		}
-		e.proxy.Say(e.now, from, notes.Append(nil, answer))
+		e.answerQuestion(from, note)
+	case *keptNote:
+		e.copiesNamed(note)
 	case *challengeNote:
 		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.relayChallenge(from, c.fetch, note)
@@ -216,6 +227,22 @@ func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 		}
 	}
 	return nil
+}
+
+// answerQuestion says whether this edge has a stranger, or else answers once for each edge from which it has a copy that may be of it.
+func (e *Edge) answerQuestion(asker session.NodeID, note *fetchNote) {
+	answer := &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(asker, note)}
+	answer.named = e.topology.AtLevel(level.V7) && len(e.knownAs(note.name)) > 0
+	var holders []session.NodeID
+	if !answer.holds {
+		holders = e.copyAsked(asker, note)
+	}
+	if len(holders) == 0 {
+		holders = []session.NodeID{0}
+	}
+	for _, answer.copyOf = range holders {
+		e.proxy.Say(e.now, asker, notes.Append(nil, answer))
+	}
 }
 
 // fetchAsked takes another edge's question, and reports whether the UE may be on its way there.
@@ -277,7 +304,7 @@ func (e *Edge) surrender(u *ue, to session.NodeID, asked *fetchNote) {
 
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 	if note.left {
-		if f.coming && f.holder == from && f.rounds < fetchRounds {
+		if f.coming && f.holder == from && f.rounds < trustedRounds {
 			e.askAround(f)
 		}
 		return
@@ -289,23 +316,11 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 	if note.holds {
 		f.coming, f.claimed, f.holder, f.deniedIn = true, true, from, 0
 	}
-	e.noteCopy(f, from, note.copyOf)
-	e.concludeFetch(f)
-}
-
-// noteCopy follows a keeper's word, and asks the edge that it names.
-func (e *Edge) noteCopy(f *fetch, keeper, copyOf session.NodeID) {
-	switch {
-	case copyOf == 0 && keeper == f.keeper:
-		f.keeper, f.copyOf, f.orphaned = 0, 0, false
-	case copyOf == 0 || copyOf == e.self || copyOf == f.copyOf:
-	default:
-		f.keeper, f.copyOf = keeper, copyOf
-		if !f.wide && !f.coming && !slices.Contains(f.silent, copyOf) {
-			f.silent = append(f.silent, copyOf)
-			e.question(f, copyOf)
-		}
+	if note.named && !slices.Contains(f.namedAt, from) {
+		f.namedAt = append(f.namedAt, from)
 	}
+	e.noteLead(f, lead{from, note.copyOf})
+	e.concludeFetch(f)
 }
 
 // concludeFetch acts as soon as every other edge has denied having the UE. They must do so twice, since two edges
@@ -313,12 +328,16 @@ func (e *Edge) noteCopy(f *fetch, keeper, copyOf session.NodeID) {
 func (e *Edge) concludeFetch(f *fetch) {
 	switch {
 	case len(f.silent) > 0 || f.coming:
+	case f.forsaken && f.holder == 0:
+		if f.rescue == nil && !e.startRescue(f) && !e.isOrphaned(f) {
+			e.notFetched(f)
+		}
 	case f.holder != 0 || !f.wide || f.orphaned:
-		f.orphaned = false
+		f.orphaned, f.forsaken = false, false
 		e.askAround(f)
 	case e.startRescue(f):
 	case f.deniedIn != 0:
-		e.notFetched(f)
+		e.giveUp(f)
 	default:
 		f.deniedIn = f.rounds
 		e.askAround(f)
@@ -348,7 +367,7 @@ func (e *Edge) takeUp(f *fetch) {
 		return
 	}
 	if u = e.sender(f.name, f.message.NAS); u != nil && u.lentTo == 0 && f.rescue == nil { // it needs only a new key
-		f.coming, f.refused = false, false // the home has refused only an earlier copy
+		f.coming, f.refused = false, nil // the home has refused only an earlier copy
 		e.startRescue(f)
 	}
 }

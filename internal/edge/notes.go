@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{}, &dismissalAsk{}, &dismissalNote{}, &missedNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{}, &successorNote{}, &dismissalAsk{}, &dismissalNote{}, &missedNote{}, &keptNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -75,6 +75,7 @@ type holderNote struct {
 	round  int
 	holds  bool
 	left   bool           // it answers no question: the UE has gone to a third edge since the last answer
+	named  bool           // it has a UE under that name, whether or not it gives that up. It says so from level 7.
 	copyOf session.NodeID // the edge from which it has a copy of the UE, or zero
 }
 
@@ -113,7 +114,7 @@ func (n *fetchNote) Code(c *wire.Codec) {
 func (n *holderNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
 	wire.Int(c, &n.round)
-	c.Flags(&n.holds, &n.left)
+	c.Flags(&n.holds, &n.left, &n.named)
 	wire.Int(c, &n.copyOf)
 }
 

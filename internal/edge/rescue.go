@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	nas "github.com/free5gc/nas/message"
@@ -11,6 +12,7 @@ import (
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
+	"baton/internal/protocol/nassec"
 	"baton/internal/protocol/peer"
 )
 
@@ -25,28 +27,37 @@ import (
 //	Security Mode Command    <-                   <-   an epoch
 //	Security Mode Complete   ->   answers the first message
 //
+// With a keeper's copy the edge has no key until the SIM has answered. The home verifies the first message, and reads the answer if that is ciphered.
+//
 // The UE keeps its session and its address. Afterwards no old copy can verify what it says, so its old edge takes it for a stranger.
 
 // rescue is the authentication of a UE from a copy of its context that may be stale. It is part of a fetch.
 type rescue struct {
-	session session.ID
-	number  uint64 // of the request for a vector
-	context context
-	service session.Service
+	from    proxy.Copy
+	seal    proxy.Seal // of that copy. While it has one the context is an outline, and while that is Sealed the next two are zero.
 	first   nas.Message
 	after   security // the context that verifies that message, as it left it
-	ksi     uint8    // of the new key
+	number  uint64   // of the request for a vector
+	context context
+	service session.Service
+	ksi     uint8 // of the new key
 
-	vector *peer.KeeperVector // once the UE has been challenged
-	endsAt mono.Time          // likewise
-	visit  *visit             // of a roamer: see roamerrescue.go
-	ue     *ue                // once it has answered rightly
-	kamf   [32]byte           // likewise
-	keyed  bool               // it has been sent Security Mode Command
+	vector   *peer.KeeperVector // once the UE has been challenged
+	endsAt   mono.Time          // likewise
+	visit    *visit             // of a roamer: see roamerrescue.go
+	ue       *ue                // once it has answered rightly
+	kamf     [32]byte           // likewise
+	copyKey  session.Key        // likewise
+	ciphered [][]byte           // its messages that the home has been asked to read
+	keyed    bool               // it has been sent Security Mode Command
 }
 
-// proofWait is how long a UE has to answer.
-const proofWait = 3 * time.Second
+const (
+	// proofWait is how long a UE has to answer.
+	proofWait = 3 * time.Second
+	// maxCiphered bounds a stranger's messages that its home is asked to read.
+	maxCiphered = 4
+)
 
 // maySeal reports whether no other edge can have sealed under a UE's key since this copy of it was made.
 func (u *ue) maySeal() bool { return !u.shared && u.lentTo == 0 || flaw.On(flaw.EdgeCopies) }
@@ -77,34 +88,45 @@ func (x *context) nextKeySet(inUse uint8) uint8 {
 	return (inUse + 1 + x.challenges%(noKeySet-1)) % noKeySet
 }
 
-// copyFor returns the copy from which a stranger could be rescued, or a nil context.
-func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
-	if d := e.dormantFor(f.name, f.message.NAS); d != nil && !d.context.staysSealed() && (d.isDue || e.isLost(f, d.holder)) {
-		return d.session, &d.context, d.service
+// nextKeySetOfEither is nextKeySet for a UE that may have either of its security contexts.
+func (x *context) nextKeySetOfEither() uint8 {
+	for {
+		if ksi := x.nextKeySet(x.security.ksi); x.former == nil || ksi != x.former.ksi {
+			return ksi
+		}
 	}
-	if u := e.sender(f.name, f.message.NAS); u != nil {
-		e.touch(u) // its count of challenges may rise
-		return u.sessionID, &u.context, u.service
-	}
-	return 0, nil, session.Service{}
 }
 
-// startRescue asks the home for a challenge, if some copy verifies a stranger. It reports whether one does.
+// startRescue asks the home for a challenge, if some copy may be of a stranger. It reports whether one may.
 func (e *Edge) startRescue(f *fetch) bool {
-	id, x, service := e.copyFor(f)
-	if x == nil || f.refused {
+	r, x := e.copyFor(f)
+	if r == nil {
 		return false
 	}
-	if f.rescue == nil {
-		r := &rescue{session: id, number: e.newRequestNumber(f.conn), service: service, after: *x.verifier(f.message.NAS)}
+	if old := f.rescue; old == nil || old.vector == nil && (old.from != r.from || old.seal != r.seal) {
 		x.challenges += uint8(f.challenges) // other edges' copies have counted those
-		r.ksi = x.nextKeySet(r.after.ksi)
-		r.context = *x
-		r.first = r.after.openFirst(f.message.NAS)
-		f.rescue = r
+		if r.seal == proxy.Sealed {
+			r.ksi = x.nextKeySetOfEither()
+			r.context = *x
+		} else {
+			r.ksi = x.nextKeySet(x.verifier(f.message.NAS).ksi)
+			r.context = *x
+			r.readFirst(f.message.NAS)
+		}
+		f.rescue, r.number = r, e.newRequestNumber(f.conn)
 	}
-	e.proxy.AskVector(e.now, f.rescue.session, f.rescue.number)
+	if r = f.rescue; r.seal == proxy.Sealed {
+		e.proxy.AskRescue(e.now, r.from, r.number, f.message.NAS, nil)
+	} else {
+		e.proxy.AskVector(e.now, r.from, r.number, 0)
+	}
 	return true
+}
+
+// readFirst takes the message with which the UE has opened its connection, which the context must verify.
+func (r *rescue) readFirst(pdu []byte) {
+	r.after = *r.context.verifier(pdu)
+	r.first = r.after.openFirst(pdu)
 }
 
 // isUnderWay reports whether a rescue, which may be nil, has challenged its UE and may yet succeed.
@@ -119,11 +141,11 @@ func (e *Edge) challengeStranger(v *peer.KeeperVector) {
 		return
 	}
 	switch f, r := c.fetch, c.fetch.rescue; {
-	case r == nil || r.number != v.Number || r.vector != nil:
+	case r == nil || r.number != v.Number || r.from.Session != v.Held.ID || r.vector != nil:
 	case v.Cause != session.CauseNone:
-		f.rescue, f.refused = nil, true
+		f.rescue, f.refused = nil, append(f.refused, r.from)
 		e.concludeFetch(f)
-	case f.coming: // its holder has answered after all
+	case f.coming && !f.overrules(): // its holder has answered after all
 		f.rescue = nil
 	case r.context.unauthenticated(): // the home has vouched for the copy, and there is no SIM to ask
 		r.vector, r.endsAt = v, e.now.Add(coreWait)
@@ -139,25 +161,49 @@ func (e *Edge) challengeStranger(v *peer.KeeperVector) {
 
 // rescueAnswered takes a later message of a stranger that has been challenged.
 func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
-	r := f.rescue
-	if r.ue != nil {
+	switch r := f.rescue; {
+	case r.ue != nil:
 		e.keyTaken(f, pdu)
+	case r.seal != proxy.Sealed:
+		e.judgeAnswer(f, answerIn(r.after, pdu))
+	case !isCiphered(pdu):
+		e.judgeAnswer(f, nassec.AnswerIn(unverified(pdu)))
+	case len(r.ciphered) < maxCiphered && len(pdu) <= maxFirstMessage:
+		r.ciphered, r.endsAt = append(r.ciphered, slices.Clone(pdu)), e.now.Add(proofWait)
+		e.askToDecipher(f)
+	}
+}
+
+// askToDecipher is repeated in each round, since the UE does not repeat its answer.
+func (e *Edge) askToDecipher(f *fetch) {
+	if r := f.rescue; r.ue == nil && len(r.ciphered) > 0 {
+		e.proxy.AskRescue(e.now, r.from, r.number, f.message.NAS, r.ciphered[len(r.ciphered)-1])
+	}
+}
+
+func (e *Edge) answerDeciphered(m *peer.Deciphered) {
+	c := e.requester(m.Number)
+	if c == nil || c.fetch == nil {
 		return
 	}
-	if r.context.roamer {
-		e.roamerAnswered(f, pdu)
-		return
+	if r := c.fetch.rescue; r.isUnderWay(e.now) && r.number == m.Number && r.from.Session == m.Session && r.ue == nil {
+		e.judgeAnswer(c.fetch, m.Answer)
 	}
-	answered, resStar := answerIn(r.after, pdu, &r.vector.Vector)
-	switch {
-	case !answered, resStar == nil && f.isAmbiguous():
+}
+
+func (e *Edge) judgeAnswer(f *fetch, a nassec.Answer) {
+	switch r := f.rescue; {
+	case r.context.roamer:
+		e.roamerAnswered(f, a)
+	case isRight(a, &r.vector.Vector):
+		r.kamf, r.endsAt = aka.LockKAMF(r.vector.LockedKAMF, *a.RESStar), e.now.Add(coreWait)
+		r.copyKey = r.vector.LockedKey.LockedBy(r.kamf)
+		e.takeOver(f)
+	case !a.Given || f.isAmbiguous():
 		e.counters[NASRefused]++
-	case resStar == nil:
+	default:
 		e.counters[AuthenticationsFailed]++
 		e.notFetched(f)
-	default:
-		r.kamf, r.endsAt = aka.LockKAMF(r.vector.LockedKAMF, *resStar), e.now.Add(coreWait)
-		e.takeOver(f)
 	}
 }
 
@@ -166,8 +212,8 @@ func (e *Edge) takeOver(f *fetch) {
 	r := f.rescue
 	e.touchConn(f.conn)
 	var phone proxy.UE
-	if !r.context.isOutline() || e.unseal(f) {
-		phone = e.proxy.Rescue(e.now, r.session)
+	if r.seal == proxy.Unsealed || e.unseal(f) {
+		phone = e.proxy.Rescue(e.now, r.from)
 	}
 	if phone == 0 {
 		e.release(f.conn, n2.NASUnspecified) // its next try fetches it, or has it register again
@@ -176,7 +222,7 @@ func (e *Edge) takeOver(f *fetch) {
 	r.ue = e.byPhone[phone]
 	if r.ue == nil {
 		e.counters[Rescues]++
-		r.ue = &ue{context: r.context, sessionID: r.session, service: r.service, idleSince: e.now}
+		r.ue = &ue{context: r.context, sessionID: r.from.Session, service: r.service, idleSince: e.now}
 		r.ue.shared = true
 		e.setPhone(r.ue, phone)
 		e.enrol(r.ue)

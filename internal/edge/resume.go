@@ -178,6 +178,9 @@ func (e *Edge) attachAgain(u *ue) {
 func (e *Edge) resumeFetch(r *connectionRecord) {
 	f := r.conn.fetch
 	f.conn = r.conn
+	if f.challenger != 0 {
+		f.challengers = []challenger{{edge: f.challenger, rand: f.relayed}}
+	}
 	e.addFetch(f)
 	if f.rescue != nil && !e.resumeRescue(f, r) {
 		f.rescue = nil
@@ -196,12 +199,11 @@ func (e *Edge) resumeFetch(r *connectionRecord) {
 // resumeRescue reports whether a rescue can go on.
 func (e *Edge) resumeRescue(f *fetch, kept *connectionRecord) bool {
 	r := f.rescue
-	verifier := r.context.verifier(f.message.NAS)
-	if verifier == nil || r.vector == nil {
+	if r.context.verifier(f.message.NAS) == nil || r.vector == nil {
 		return false
 	}
-	r.after, r.endsAt = *verifier, e.now.Add(proofWait)
-	r.first = r.after.openFirst(f.message.NAS)
+	r.from, r.endsAt = e.proxy.LatestCopy(r.from.Session), e.now.Add(proofWait)
+	r.readFirst(f.message.NAS)
 	if kept.rescued != 0 {
 		r.ue = e.byPhone[e.proxy.Restore(e.now, kept.rescued)]
 		r.endsAt = e.now.Add(coreWait)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"baton/internal/model/session"
+	"baton/internal/protocol/nassec"
 	"baton/internal/protocol/peer"
 )
 
@@ -11,7 +12,7 @@ import (
 // askPartnerForChallenge follows the home's answer.
 func (e *Edge) askPartnerForChallenge(f *fetch) {
 	r := f.rescue
-	imsi := e.proxy.SubscriberOf(r.session).String()
+	imsi := e.proxy.SubscriberOf(r.from).String()
 	partner, node := e.topology.PartnerOf(imsi), e.proxy.AnyGroundNode(e.now)
 	switch {
 	case partner == nil || partner.AUSF == "": // the agreement has ended
@@ -29,15 +30,14 @@ func (e *Edge) askPartner(r *rescue, m peer.AskRoaming) {
 }
 
 // roamerAnswered takes a message of a roamer that is being rescued. Only the partner can judge its RES*.
-func (e *Edge) roamerAnswered(f *fetch, pdu []byte) {
-	r := f.rescue
-	switch answered, resStar := responseIn(r.after, pdu); {
-	case !answered || r.visit == nil || r.visit.awaits != 0:
+func (e *Edge) roamerAnswered(f *fetch, a nassec.Answer) {
+	switch r := f.rescue; {
+	case !a.Given || r.visit == nil || r.visit.awaits != 0:
 		e.counters[NASRefused]++
-	case resStar == nil:
+	case a.RESStar == nil:
 		e.roamerFailed(f)
 	default:
-		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: *resStar})
+		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: *a.RESStar})
 	}
 }
 
@@ -54,7 +54,7 @@ func (e *Edge) partnerAnswered(f *fetch, from session.NodeID, m *peer.Roaming) {
 	case m.Cause == session.CauseNone && m.Step == peer.PartnerChallenge:
 		r.endsAt = e.now.Add(proofWait)
 		e.putChallenge(f, r.ksi, m.RAND, m.AUTN)
-	case m.Cause == session.CauseNone && m.IMSI == e.proxy.SubscriberOf(r.session):
+	case m.Cause == session.CauseNone && m.IMSI == e.proxy.SubscriberOf(r.from):
 		r.kamf, r.endsAt = m.KAMF, e.now.Add(coreWait)
 		e.takeOver(f)
 	default:

@@ -1,14 +1,12 @@
 package edge
 
 import (
-	"crypto/subtle"
-
-	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/protocol/aka"
+	"baton/internal/protocol/nassec"
 )
 
 // security is a UE's 5G NAS security context (TS 24.501 4.4), and the chain of keys for its gNBs (TS 33.501 6.9.2).
@@ -33,7 +31,7 @@ type security struct {
 }
 
 const (
-	protectedHeaderLen = 7 // EPD, header type, MAC and sequence number (TS 24.501 9.1.1)
+	protectedHeaderLen = nassec.HeaderLen
 	// countLimit is where a context is given up, well before its 24 bits wrap (TS 24.501 4.4.3.5).
 	countLimit = 1<<24 - 1<<10
 	// maxHopsAhead keeps the chain within the 7 steps that a UE can follow, since it is told only the three low bits of NCC.
@@ -61,6 +59,12 @@ func (s *security) Code(c *wire.Codec) {
 	if s.nea > 3 || s.nia > 3 || s.hop.NCC > 7 {
 		c.Fail()
 	}
+}
+
+// codeKeySet codes only what the UE's messages show anyway.
+func (s *security) codeKeySet(c *wire.Codec) {
+	wire.Int(c, &s.ksi)
+	wire.Int(c, &s.nia)
 }
 
 // codeNASKeys codes only what opens the UE's messages.
@@ -138,14 +142,15 @@ func (c capabilities) forGNB() n2.Algorithms {
 	return n2.Algorithms{NEA: list(0), NIA: list(1), EEA: list(2), EIA: list(3)}
 }
 
+func (s *security) keys() nassec.Keys {
+	s.deriveNASKeys()
+	return nassec.Keys{Enc: s.kenc, Int: s.kint, NEA: s.nea, NIA: s.nia, Uplink: s.uplink}
+}
+
 // at returns the library's view of the context, for one message.
 func (s *security) at(count uint32) *nas.SecCtx {
-	s.deriveNASKeys()
-	c := &nas.Count{Count: count}
-	return &nas.SecCtx{
-		Bearer: nas.Bearer3GPP, UplinkCount: c, DownlinkCount: c,
-		CipheringAlg: ie.AlgCiphering(s.nea), IntegrityAlg: ie.AlgIntegrity(s.nia), KnasEnc: s.kenc, KnasInt: s.kint,
-	}
+	keys := s.keys()
+	return keys.At(count)
 }
 
 // seal protects a plain message for the UE.
@@ -164,39 +169,21 @@ func (s *security) seal(header nas.SecHdrType, plain []byte) (pdu []byte, err er
 	return pdu, err
 }
 
-func isProtected(pdu []byte) bool {
-	header := nas.GetSecHdrType(pdu)
-	return len(pdu) > protectedHeaderLen && pdu[0] == byte(nas.Epd5GSMobilityMgmtMsg) &&
-		header >= nas.SecHdrTypeIntegrityProtected && header <= nas.SecHdrTypeIntegrityProtectedAndCipheredWithNew5gNasSecCtx
-}
+func isProtected(pdu []byte) bool { return nassec.IsProtected(pdu) }
+func isCiphered(pdu []byte) bool  { return nassec.IsCiphered(pdu) }
 
-func isCiphered(pdu []byte) bool {
-	header := nas.GetSecHdrType(pdu)
-	return header == nas.SecHdrTypeIntegrityProtectedAndCiphered || header == nas.SecHdrTypeIntegrityProtectedAndCipheredWithNew5gNasSecCtx
-}
-
-// open returns the plain message inside one from the UE. It refuses, and changes nothing, unless the message is
-// protected by this context under a count that has not been taken (TS 24.501 4.4.3.2, 4.4.3.3).
+// open is that of nassec.Keys.
 func (s *security) open(pdu []byte) (plain []byte, ok bool) {
-	if !isProtected(pdu) {
-		return pdu, s.nia == 0 // null algorithms protect nothing, and some UEs then leave the header out
-	}
-	count := s.uplink + uint32(pdu[protectedHeaderLen-1]-byte(s.uplink)) // the first from s.uplink with that low octet
-	mac, err := s.at(count).NASMacCalculate(nas.DirectionUplink, pdu[protectedHeaderLen-1:])
-	if err != nil || subtle.ConstantTimeCompare(mac, pdu[2:6]) != 1 {
-		return nil, false
-	}
-	s.uplink = count + 1
-	if isCiphered(pdu) {
-		return s.decipher(pdu[protectedHeaderLen:])
-	}
-	return pdu[protectedHeaderLen:], true
+	keys := s.keys()
+	plain, ok = keys.Open(pdu)
+	s.uplink = keys.Uplink
+	return plain, ok
 }
 
-// decipher returns what was ciphered in the message that open last took: all of it, or its NAS message container (TS 24.501 4.4.6).
+// decipher is that of nassec.Keys.
 func (s *security) decipher(b []byte) (plain []byte, ok bool) {
-	plain, err := s.at(s.uplink-1).NASEncrypt(nas.DirectionUplink, b)
-	return plain, err == nil
+	keys := s.keys()
+	return keys.Decipher(b)
 }
 
 func (s *security) usedUp() bool { return max(s.uplink, s.downlink) >= countLimit }

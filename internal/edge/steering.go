@@ -65,13 +65,23 @@ func (s router) LaneOf(id session.ID) records.Lane {
 		return known
 	}
 	first := max(s.steering.earlier.Get(id), 1) - 1
-	for i := range records.Lane(records.Lanes) {
-		if l := s.lanes[(first+i)%records.Lanes]; l.proxy.Knows(id) {
-			s.steering.sessions.Put(id, l.number)
-			return l.number
+	for _, has := range [...]func(*proxy.Proxy, session.ID) bool{(*proxy.Proxy).Serves, (*proxy.Proxy).Knows} {
+		for i := range records.Lane(records.Lanes) {
+			if l := s.lanes[(first+i)%records.Lanes]; has(l.proxy, id) {
+				s.steering.sessions.Put(id, l.number)
+				return l.number
+			}
 		}
 	}
 	return 0
+}
+
+func (s router) RouteAbout(id session.ID, a proxy.Arrival) {
+	for _, l := range s.lanes {
+		if l.proxy.Knows(id) || l.proxy.KeepsCopy(id) {
+			s.Route(l.number, a)
+		}
+	}
 }
 
 // expectCalls follows the restoring of calls, whose first frames would each have the front ask every lane.

@@ -5,6 +5,7 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
+	"baton/internal/protocol/nassec"
 	"baton/internal/protocol/peer"
 )
 
@@ -13,6 +14,8 @@ type GiveVector struct {
 	peer.AskVector
 	Edge session.NodeID
 	RAND [16]byte
+	// Relayed says that another edge is to put the challenge. Whoever is sent its answer then gets no key by that.
+	Relayed bool
 }
 
 // Code implements wire.Coder.
@@ -20,16 +23,43 @@ func (g *GiveVector) Code(c *wire.Codec) {
 	g.AskVector.Code(c)
 	wire.Int(c, &g.Edge)
 	c.Fixed(g.RAND[:])
+	if c.Since(7) {
+		c.Bool(&g.Relayed)
+	}
 }
 
-// AskVector takes an edge's request.
-func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
+// AskVector takes an edge's request. at is the edge that is to relay the challenge, or zero.
+func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector, at session.NodeID) {
 	_, _, cause := l.state.Mobility.vetChallenger(edge, m)
 	if cause != session.CauseNone {
 		l.post.ToNode(edge, &peer.Vector{AskVector: *m, Cause: cause})
 		return
 	}
-	l.post.Propose(&GiveVector{AskVector: *m, Edge: edge, RAND: l.random16()}, true)
+	g := &GiveVector{AskVector: *m, Edge: edge, RAND: l.random16(), Relayed: at != 0}
+	if g.Relayed {
+		g.RAND = aka.MarkRAND(g.RAND, edge, at)
+	}
+	l.post.Propose(g, true)
+}
+
+// AskRescue takes the request of an edge that has a sealed copy, and no key of it. spec/keepers.pml is the model.
+func (l *Leader) AskRescue(edge session.NodeID, m *peer.AskRescue) {
+	var keys *nassec.Keys
+	var claim session.RootKey
+	_, cause := l.state.Mobility.vetEdge(edge, m.Held, func(secret session.RootKey) bool {
+		keys, claim = m.Verifier(secret.CopyKey()), secret.Claim()
+		return keys != nil
+	})
+	switch ask := (peer.AskVector{Held: m.Held, Number: m.Number}); {
+	case cause != session.CauseNone:
+		l.post.ToNode(edge, &peer.KeeperVector{Vector: peer.Vector{AskVector: ask, Cause: cause}})
+	case len(m.Ciphered) > 0:
+		plain, _ := keys.Open(m.Ciphered)
+		l.post.ToNode(edge, &peer.Deciphered{Session: m.Held.ID, Number: m.Number, Answer: nassec.AnswerIn(plain)})
+	default:
+		ask.Tag = claim.SecretTag(edge, m.Number)
+		l.post.Propose(&GiveVector{AskVector: ask, Edge: edge, RAND: l.random16()}, true)
+	}
 }
 
 // vetChallenger is vetHolder, but also takes a keeper, which has only the secret's Claim.
@@ -54,7 +84,11 @@ func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) wire.Coder 
 	}
 	v := aka.NewVector(sub.keys(), sqn, g.RAND, servingNetwork)
 	kamf := aka.KAMF(aka.KSEAF(v.KAUSF, servingNetwork), sub.imsi)
-	answer := peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar), LockedKAMF: aka.LockKAMF(kamf, v.XRESStar)}
+	answer := peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar)}
+	if g.Relayed {
+		return &answer
+	}
+	answer.LockedKAMF = aka.LockKAMF(kamf, v.XRESStar)
 	if isKeeper {
 		return &peer.KeeperVector{Vector: answer, LockedKey: new(mb.secret(l, g.Held.Epoch)).CopyKey().LockedBy(kamf)}
 	}

@@ -15,7 +15,7 @@ import (
 // edgeMaySay reports whether a message is one that an edge has for a home, or for its own core.
 func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.AskSecret, *peer.AskVector, *peer.AskRoaming, *peer.Flushed:
+	case *peer.AskSecret, *peer.AskVector, *peer.AskRelayedVector, *peer.AskRescue, *peer.AskRoaming, *peer.Flushed:
 		return s.ground
 	case *peer.AskCoverage, *peer.EdgeAlive, *peer.VoiceAnswer:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
@@ -86,9 +86,17 @@ func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
 }
 
 // askedForVector takes an edge's request at the leader of the session's home.
-func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
-	if s.status.Quorum && s.cfg.Topology.MayHold(s.cfg.Self.Shard(), m.Held.ID) {
-		s.lead.home.AskVector(edge, m)
+func (s *Shard) askedForVector(edge session.NodeID, request wire.Coder) {
+	if !s.status.Quorum || !s.cfg.Topology.MayHold(s.cfg.Self.Shard(), sessionNamedBy(request)) || levelOf(messages, request) > s.machine.level {
+		return
+	}
+	switch m := request.(type) {
+	case *peer.AskVector:
+		s.lead.home.AskVector(edge, m, 0)
+	case *peer.AskRelayedVector:
+		s.lead.home.AskVector(edge, &m.AskVector, m.At)
+	case *peer.AskRescue:
+		s.lead.home.AskRescue(edge, m)
 	}
 }
 

@@ -64,6 +64,8 @@ var messages = wire.NewUnion(
 	&peer.Profiles{},
 ).Since(7,
 	&clockHearsay{},
+	&peer.AskRescue{},
+	&peer.AskRelayedVector{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -150,7 +152,7 @@ func (p *post) ToNode(to session.NodeID, m wire.Coder) {
 		return
 	}
 	switch m.(type) {
-	case *peer.Authenticated, *peer.Secret, *peer.Vector, *peer.AskFlushed:
+	case *peer.Authenticated, *peer.Secret, *peer.Vector, *peer.KeeperVector, *peer.Deciphered, *peer.AskFlushed:
 		p.toEdge(to, m)
 		return
 	}

@@ -295,7 +295,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.add(&serving.ReserveSerials{AskSerials: *m, Edge: from}, true)
 	case *peer.Flushed:
 		l.books.Flushed(s.now, from, m)
-	case *peer.AskVector:
+	case *peer.AskVector, *peer.AskRelayedVector, *peer.AskRescue:
 		s.askedForVector(from, m)
 	case *peer.AskSecret:
 		s.askedForSecret(from, m)

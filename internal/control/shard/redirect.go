@@ -39,6 +39,10 @@ func sessionNamedBy(message wire.Coder) session.ID {
 		return sessionNamedBy(m.Message)
 	case *peer.AskSecret:
 		return m.Held.ID
+	case *peer.AskRescue:
+		return m.Held.ID
+	case *peer.AskRelayedVector:
+		return m.Held.ID
 	case *peer.AskVector:
 		return m.Held.ID
 	case *radio.Resume:

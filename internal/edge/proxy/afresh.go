@@ -44,14 +44,19 @@ func (p *Proxy) BeginAfresh() {
 	}
 }
 
+// BeganAfresh reports whether other edges may still have copies of UEs that this one has lost with its records.
+func (p *Proxy) BeganAfresh(now mono.Time) bool {
+	return p.beginning.Number != 0 && now.Sub(p.startedAt) <= dormantFor
+}
+
 // sayAfresh returns when to call it again.
 func (p *Proxy) sayAfresh() mono.Time {
-	b, age := &p.beginning, p.now.Sub(p.startedAt)
-	if len(b.untold) == 0 || age > dormantFor {
+	b := &p.beginning
+	if len(b.untold) == 0 || !p.BeganAfresh(p.now) {
 		return mono.Never
 	}
 	if p.now >= b.sayAt {
-		b.sayAt = p.now.Add(min(max(age, afreshAfter), afreshEvery))
+		b.sayAt = p.now.Add(min(max(p.now.Sub(p.startedAt), afreshAfter), afreshEvery))
 		for _, edge := range b.untold {
 			p.sendInPassing(edge, &b.afresh)
 		}
@@ -75,6 +80,7 @@ func (p *Proxy) afreshSaid(from session.NodeID, m *afresh) {
 		return
 	case m.Number != n.began:
 		n.began, n.beganAt = m.Number, p.now
+		p.events.add(Event{Kind: Afresh, Edge: from})
 		for _, u := range p.ues {
 			if u != nil && u.standsBy && u.standby.target == from {
 				p.oweCheckpoint(u)

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type neighbour struct {
 	toldBusyUntil mono.Time // it need not be told again until then that this edge is
 	began         uint64    // the Number of its last afresh
 	beganAt       mono.Time
+	copies        list.List // of *dormantHead: those that it has sent, oldest first
 	channel
 	buffered channel // on the mesh's bulk lane, for what gNBs had buffered
 }

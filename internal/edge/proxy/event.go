@@ -42,9 +42,9 @@ const (
 	// Attached or Ended follows, unless it is still incoming, from Edge. If it has only the Data, the session could not be restored.
 	Restored
 	// Dormant has no UE. It says that Rescue could take Edge's Session, and gives the IMSI and the latest Data of Remember.
-	// If it is Sealed, it gives only the Outline of that Data.
+	// If it has a Seal, it gives only the Outline of that Data. Copy names it.
 	Dormant
-	// DormantDropped has no UE. It says that Session can no longer be rescued.
+	// DormantDropped has no UE. It says that its Copy has gone.
 	DormantDropped
 
 	// Sought has no UE. It says that packets wait for Session, and that its home has lost its core.
@@ -61,6 +61,11 @@ const (
 
 	// Vector gives the Vector that AskVector asked for. It has no UE if the session is only dormant here.
 	Vector
+
+	// Deciphered answers AskRescue. It is about no UE.
+	Deciphered
+	// Afresh says that Edge has begun with no records. Nor is that.
+	Afresh
 
 	// Heard gives the Data that Edge passed to Say. It is about no UE.
 	Heard
@@ -92,17 +97,22 @@ type Event struct {
 	Address          session.Address
 	Service          session.Service
 	Barred, NoCredit bool
-	Sealed           bool // of a Dormant session
+	Seal             Seal // of a Dormant session
 
-	Cause   session.Cause
-	Edge    session.NodeID
-	Data    []byte // which the caller may keep
-	Plan    *peer.Coverage
-	Vector  *peer.KeeperVector // its key is zero unless the copy here is sealed
-	Roaming *peer.Roaming
-	Serials *peer.Serials
-	Voice   *peer.VoiceOrder
+	Cause      session.Cause
+	Edge       session.NodeID
+	PassedBy   session.NodeID
+	Deciphered *peer.Deciphered
+	Data       []byte // which the caller may keep
+	Plan       *peer.Coverage
+	Vector     *peer.KeeperVector // its key is zero unless the copy here is sealed
+	Roaming    *peer.Roaming
+	Serials    *peer.Serials
+	Voice      *peer.VoiceOrder
 }
+
+// Copy names that of Dormant or DormantDropped.
+func (e *Event) Copy() Copy { return Copy{e.Session, e.Edge, e.PassedBy} }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.
 type queue struct {

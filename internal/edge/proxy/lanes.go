@@ -24,6 +24,8 @@ type Arrival struct {
 type Router interface {
 	// LaneOf returns the lane that has a session, or else zero.
 	LaneOf(session.ID) records.Lane
+	// RouteAbout has each lane Take an arrival that has a session or a copy of it.
+	RouteAbout(session.ID, Arrival)
 	// Route has a lane Take an arrival.
 	Route(records.Lane, Arrival)
 }
@@ -76,15 +78,21 @@ func (p *Proxy) route(a Arrival) bool {
 	case *peer.Authenticated:
 		id = m.Session
 	case *peer.Vector:
-		id = m.Held.ID
+		p.router.RouteAbout(m.Held.ID, a)
+		return true
 	case *peer.KeeperVector:
-		id = m.Held.ID
+		p.router.RouteAbout(m.Held.ID, a)
+		return true
+	case *peer.Deciphered:
+		p.router.RouteAbout(m.Session, a)
+		return true
+	case *peer.Sought:
+		p.router.RouteAbout(m.Session, a)
+		return true
 	case *peer.Secret:
 		id = m.Grant.ID
 	case *peer.RescueSecret:
 		id = m.Grant.ID
-	case *peer.Sought:
-		id = m.Session
 	case *peer.AskFlushed:
 		id = m.ID
 	case *peer.VoiceOrder:
@@ -99,10 +107,21 @@ func (p *Proxy) route(a Arrival) bool {
 	return true
 }
 
-// Knows reports whether it has a session, or a copy of one, or counts of one. It restores nothing.
+// Knows reports whether it has a session, or counts of one. It restores nothing.
 func (p *Proxy) Knows(id session.ID) bool {
 	_, found := p.beam.Find(id)
-	return found || p.remains.bySession.Get(id) != nil || p.closing[id] != nil || p.records.Get(records.Dormant, uint64(id)) != nil
+	return found || p.remains.bySession.Get(id) != nil || p.closing[id] != nil
+}
+
+// Serves reports whether a core has answered it for a session. Any edge can make it know one.
+func (p *Proxy) Serves(id session.ID) bool {
+	i, found := p.beam.Find(id)
+	return found && int(i) < len(p.ues) && p.ues[i] != nil && p.ues[i].attached
+}
+
+// KeepsCopy reports whether it has a copy of a session.
+func (p *Proxy) KeepsCopy(id session.ID) bool {
+	return p.records.Get(records.Dormant, uint64(id)) != nil
 }
 
 // HasPhones reports whether any radio message could be for it.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
+	"baton/internal/protocol/peer"
 )
 
 // The edges of a handover speak on one lane of the mesh. Packets and standby checkpoints are sent once, and channel.go loses none of the rest.
@@ -74,13 +75,22 @@ func (m *prepare) Code(c *wire.Codec) {
 // standby has a checkpoint and the Data of Remember. With no State it withdraws them.
 type standby struct {
 	prepare
-	Claim *session.RootKey // if it is sealed: see sealed.go
+	Seal  Seal // see sealed.go
+	Claim session.RootKey
+	Keys  peer.SealedKeys
 }
 
 func (m *standby) Code(c *wire.Codec) {
 	m.prepare.Code(c)
-	if wire.Optional(c, &m.Claim) {
+	wire.Int(c, &m.Seal)
+	switch m.Seal {
+	case Unsealed:
+	case KeysInTheClear:
 		c.Fixed(m.Claim[:])
+	case Sealed:
+		c.Bytes((*[]byte)(&m.Keys))
+	default:
+		c.Fail()
 	}
 }
 
@@ -257,7 +267,7 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.standbyAsked(from, m)
 		return
 	case *passedCopy:
-		p.standbyAsked(m.Holder, &m.standby)
+		p.copyPassed(from, m)
 		return
 	case *committed:
 		p.committedAt(from, u, m)

@@ -10,7 +10,7 @@
 //	handedback.go the packets that the old gNB hands back
 //	channel.go    how none of that is lost
 //	inbox.go      when an edge acts on that, and requests.go when it begins a handover
-//	standby.go    the checkpoints that edges keep of each other's UEs
+//	standby.go    the checkpoints that an edge sends another, sealed.go how, and copies.go how that keeps them
 //	afresh.go     how one that has lost those gets them again
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's successor goes on from, and restore.go how
@@ -23,7 +23,6 @@
 package proxy
 
 import (
-	"container/list"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -181,7 +180,7 @@ func blank(cfg mesh.Config, out udp.Sender, deliver Deliver) *Proxy {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
 	p.closing = map[session.ID][]*ue{}
 	p.requests.bySession = map[session.ID]*request{}
-	p.dormants.bySession = map[session.ID]*list.Element{}
+	p.dormants.bySession = map[session.ID][]*dormantHead{}
 	p.self, p.topology = cfg.Credentials.Node, cfg.Topology
 	p.core = cfg.Topology.CoreOfEdge(p.self)
 	p.entropy = session.NewRandom(cfg.Rand)
@@ -462,6 +461,10 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		p.vectorGiven(from, &peer.KeeperVector{Vector: *m})
 	case *peer.KeeperVector:
 		p.vectorGiven(from, m)
+	case *peer.Deciphered:
+		if p.topology.MayHold(from.Shard(), m.Session) {
+			p.events.add(Event{Kind: Deciphered, Deciphered: m})
+		}
 	case *peer.Roaming:
 		p.events.add(Event{Kind: Roaming, Edge: from, Roaming: m})
 	case *peer.Coverage:

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"slices"
-
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
@@ -170,31 +168,6 @@ func (p *Proxy) dropHeld(u *ue) {
 		u.held = false
 		p.records.Delete(records.Held, u.id.serial())
 	}
-}
-
-type dormantRecord struct {
-	*dormant
-	clock records.Clock
-}
-
-func (r *dormantRecord) Code(c *wire.Codec) {
-	r.standby.Code(c)
-	wire.Int(c, &r.from)
-	r.clock.Code(c, &r.at)
-}
-
-func (p *Proxy) keepDormant(d *dormant) {
-	p.record = wire.Append(p.record[:0], &dormantRecord{d, p.records.Clock()})
-	p.records.Put(records.Dormant, uint64(d.Session), p.record)
-}
-
-// readDormant returns a copy that may be kept, or nil.
-func (p *Proxy) readDormant(id session.ID) *dormant {
-	r := dormantRecord{&dormant{standby: new(standby)}, p.records.Clock()}
-	if wire.Decode(slices.Clone(p.records.Get(records.Dormant, uint64(id))), &r) != nil {
-		return nil
-	}
-	return r.dormant
 }
 
 // wipe deletes a UE's records.

@@ -322,7 +322,7 @@ func (p *Proxy) restoreDormant(id session.ID) {
 	if len(p.remains.dormants) == 0 || p.dormants.bySession[id] != nil {
 		return
 	}
-	if d := p.readDormant(id); d != nil {
+	for _, d := range p.readDormants(id) {
 		p.addDormant(d)
 	}
 }

@@ -52,9 +52,8 @@ func (p *Proxy) askForSecrets() mono.Time {
 }
 
 func (p *Proxy) askForSecret(m *peer.AskSecret) {
-	home := p.topology.Issuer(m.Held.ID)
 	p.figures[secretsAsked]++
-	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
+	p.askHome(m.Held.ID, m)
 }
 
 func (p *Proxy) secretGiven(from session.NodeID, m *peer.Secret, creditIsSafe bool) {

@@ -1,11 +1,9 @@
 package proxy
 
 import (
-	"container/list"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
@@ -19,29 +17,7 @@ const (
 	renewAfter = dormantFor / 2
 	// gatherFor is longer than a procedure takes.
 	gatherFor = 200 * time.Millisecond
-	// maxDormant bounds those that it keeps. Past it the oldest is dropped.
-	maxDormant = 1 << 18
 )
-
-// dormant is a checkpoint of a UE that another edge has.
-type dormant struct {
-	*standby
-	from session.NodeID
-	at   mono.Time
-}
-
-// dormants lists the latest of each session. Few are ever used, so the rest of each is only in its record.
-type dormants struct {
-	bySession map[session.ID]*list.Element
-	byAge     list.List // of *dormantHead, oldest first
-}
-
-type dormantHead struct {
-	move
-	from  session.NodeID
-	epoch session.Epoch
-	at    mono.Time
-}
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
 // It lasts for as long as the UE is here, if it is called every few minutes. Left follows if that edge rescues the UE.
@@ -91,14 +67,6 @@ func (p *Proxy) tendStandby(u *ue) {
 	if u.standbyAt != 0 && p.now >= u.standbyAt {
 		u.standbyAt = 0
 		p.refreshStandby(u)
-	}
-}
-
-// PassCopy sends another edge a dormant session. Its SIM must just have answered a challenge there.
-func (p *Proxy) PassCopy(now mono.Time, id session.ID, to session.NodeID) {
-	p.now = now
-	if d, _ := p.latestCopy(id); d != nil {
-		p.sendOnce(to, &passedCopy{*d.standby, d.from})
 	}
 }
 
@@ -153,56 +121,5 @@ func (u *ue) copyAt() attempt {
 func (p *Proxy) withdraw(at attempt) {
 	if at.target != 0 && p.takesMessages(at.target) {
 		p.send(at.target, &standby{prepare: prepare{move: at.move}})
-	}
-}
-
-// standbyAsked keeps a checkpoint, or drops the one that its sender has withdrawn.
-func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
-	p.restoreDormant(m.Session)
-	held := p.dormants.bySession[m.Session]
-	if held != nil {
-		d := held.Value.(*dormantHead)
-		switch {
-		case len(m.State) == 0 && (d.from != from || d.move != m.move):
-			return
-		case len(m.State) == 0:
-			p.dropDormant(held)
-			return
-		case phone.SessionOf(m.State).Epoch < d.epoch: // it is late, from an edge that the UE has left
-			return
-		}
-		p.dormants.byAge.Remove(held)
-	}
-	if len(m.State) == 0 {
-		return
-	}
-	d := &dormant{m, from, p.now}
-	p.addDormant(d)
-	p.keepDormant(d)
-}
-
-func (p *Proxy) addDormant(d *dormant) {
-	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(&dormantHead{d.move, d.from, phone.SessionOf(d.State).Epoch, d.at})
-	p.announceDormant(d)
-}
-
-func (p *Proxy) announceDormant(d *dormant) {
-	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data, Sealed: d.isSealed()})
-}
-
-func (p *Proxy) dropDormant(held *list.Element) {
-	d := p.dormants.byAge.Remove(held).(*dormantHead)
-	delete(p.dormants.bySession, d.Session)
-	p.records.Delete(records.Dormant, uint64(d.Session))
-	p.events.add(Event{Kind: DormantDropped, Session: d.Session})
-}
-
-func (p *Proxy) expireDormants() {
-	for left := timersPerFlush; left > 0 && p.dormants.byAge.Len() > 0; left-- {
-		oldest := p.dormants.byAge.Front()
-		if p.dormants.byAge.Len() <= maxDormant && p.now.Sub(oldest.Value.(*dormantHead).at) < dormantFor {
-			return
-		}
-		p.dropDormant(oldest)
 	}
 }

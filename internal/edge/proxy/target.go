@@ -82,20 +82,24 @@ func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
 // makeWay removes a UE whose session is being handed to this edge, if it is only a leftover: of an earlier handover to here, or from before the UE left.
 func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
 	switch {
-	case held.phase == incoming:
+	case held.phase == incoming && (held.arrival.source == from || !held.arrival.offered):
 		p.end(held, session.CauseNone)
 	case held.phase == departed:
 		p.retire(held)
 	case held.phase != resident || p.beam.Standing(held.id.index()).Epoch >= epoch:
-	case held.prepared || len(held.cancelled) > 0 || held.attached && held.isDue:
+	case held.mayHaveGoneTo(from):
 		p.emit(held, Event{Kind: Left, Edge: from})
 		p.cancel(held)
 		p.retire(held)
-	case !held.attached: // it was rescued or restored from a checkpoint that the UE has outrun
-		p.dropCopy(held, session.CauseMovedOn)
 	default:
 		p.checkWithHome(held)
 	}
+}
+
+// mayHaveGoneTo reports whether an edge could have taken a UE. Any other can claim a later epoch too, and only the home can tell.
+func (u *ue) mayHaveGoneTo(edge session.NodeID) bool {
+	return u.prepared && u.target == edge || u.isDue && u.standby.target == edge ||
+		slices.ContainsFunc(u.cancelled, func(a attempt) bool { return a.target == edge })
 }
 
 // Accept answers Incoming. The source is told once the core holds a grant too.

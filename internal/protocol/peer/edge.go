@@ -10,7 +10,8 @@ const FormatEdge = 0x43
 
 var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{}, &AskRoaming{}, &Roaming{}).
 	Since(5, &RescueSecret{}).
-	Since(6, &AskSerials{}, &Serials{}, &EdgeAlive{}, &VoiceOrder{}, &VoiceAnswer{}, &AskFlushed{}, &Flushed{}, &Sought{}, &KeeperVector{})
+	Since(6, &AskSerials{}, &Serials{}, &EdgeAlive{}, &VoiceOrder{}, &VoiceAnswer{}, &AskFlushed{}, &Flushed{}, &Sought{}, &KeeperVector{}).
+	Since(7, &AskRescue{}, &Deciphered{}, &AskRelayedVector{})
 
 // EdgeMessage codes one of the messages of this file.
 func EdgeMessage(m wire.Coder) []byte { return edgeMessages.Append([]byte{FormatEdge}, m) }

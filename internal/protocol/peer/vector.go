@@ -38,7 +38,7 @@ func (m *Vector) Code(c *wire.Codec) {
 	c.Fixed(m.LockedKAMF[:])
 }
 
-// KeeperVector answers an AskVector whose tag was made with the epoch's Claim.
+// KeeperVector answers an AskRescue, or an AskVector whose tag was made with the epoch's Claim.
 type KeeperVector struct {
 	Vector
 	LockedKey session.Key // the epoch's CopyKey, LockedBy this vector's K_AMF

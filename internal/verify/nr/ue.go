@@ -34,6 +34,8 @@ type UE struct {
 	DNN string
 	// KeepsPartialContext has it refuse the ngKSI of the last challenge that it answered, as well as that of its keys (TS 24.501 5.4.1.3.6).
 	KeepsPartialContext bool
+	// CiphersAtOnce has it cipher all but a connection's first message, though the network has yet to send it a protected one.
+	CiphersAtOnce bool
 	// DropsKeysAtAChallenge has it answer a challenge in plain, and derive its gNBs' keys from the new K_AMF at once, as OpenAirInterface's UE does.
 	DropsKeysAtAChallenge bool
 	// SIMTakes is how long its SIM needs for each challenge. Further ones wait their turn.
@@ -345,7 +347,7 @@ func (u *UE) say(m nas.Message) {
 		header = nas.SecHdrTypePlainNas
 	case u.rrc == nil:
 		header, u.asCount = nas.SecHdrTypeIntegrityProtected, u.keys.UplinkCount.Get()
-	case !u.secured:
+	case !u.secured && !u.CiphersAtOnce:
 		header = nas.SecHdrTypeIntegrityProtected
 	}
 	u.SendNAS(u.network.must(nas.Marshal(m, u.keys, header)))

@@ -231,7 +231,9 @@ func (e *edgeNode) take(event *proxy.Event) {
 	case proxy.Dormant:
 		e.dormant[event.Session] = w.contextIn(event.Data).h
 	case proxy.DormantDropped:
-		delete(e.dormant, event.Session)
+		if e.proxy.LatestCopy(event.Session).Holder == 0 {
+			delete(e.dormant, event.Session)
+		}
 	case proxy.Authenticated:
 		e.proxy.Remember(e.now(), c.ue, c.data())
 		if event.IMSI != c.h.sim.IMSI {

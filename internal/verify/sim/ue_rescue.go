@@ -52,7 +52,7 @@ func (h *handset) askForRescue(e *edgeNode) bool {
 	if u.lostAddress == 0 || e.dormant[u.lost] != h {
 		return false
 	}
-	id := e.proxy.Rescue(e.clock.read(), u.lost)
+	id := e.proxy.Rescue(e.clock.read(), e.proxy.LatestCopy(u.lost))
 	e.alarm.wake()
 	if id == 0 || e.contexts[id] != nil { // a UE that has lost its gNB does not find its old context again
 		return false

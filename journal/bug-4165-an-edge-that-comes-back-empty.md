@@ -1,0 +1,19 @@
+# Bug 4165: an edge that came back empty lost sessions of which keepers had copies
+
+**Found by** a model that compared the limits with the promises.
+
+**How it showed.** An edge with no mirror was rebooted, or both members of a pair were. Its UEs had to register again, and without its disk they were not even paged.
+
+**Cause.** A copy was used only while its holder was out of reach. One that answered that it did not have the UE was believed to have ended the session.
+
+| option | verdict |
+|---|---|
+| Try any copy when all edges have denied the UE | A holder also denies a barred UE and a roamer, on purpose. |
+| A keeper marks its copies when their holder says that it has begun afresh | The mark is lost with the keeper's process, and a late word marks the new copies too. |
+| **An edge says whether it knows the name at all. A copy from one that does not is tried last** | Chosen. The home and the SIM guard it as any rescue. |
+
+A keeper also tells an edge that has [begun afresh](bug-4033-a-rebooted-keeper-got-no-copies.md) the names of its UEs, so that it pages them with no disk.
+
+**Cost.** From level 7, one more flag and one more note between edges. As after any rescue, a prepaid UE's unreported credit is held, and the first packet of a flow that its gateway still has open is refused. A UE whose first copy had not left, in its first 200 ms, still registers again.
+
+**Test.** `TestAnEdgeThatComesBackEmptyGetsItsUEsFromTheirKeepers`. One older story demanded that its UE register again, and now demands that it keep its session.
