@@ -71,8 +71,8 @@ func (e *Edge) dormantsFor(name n2.TMSI, pdu []byte) (found []*dormant) {
 	return found
 }
 
-// staysSealed reports whether it is a keeper's copy of a roamer, whose home can lock no key with an answer that only its partner knows.
-func (d *dormant) staysSealed() bool { return d.context.roamer && d.seal != proxy.Unsealed }
+// staysSealed reports whether it is a keeper's copy of a roamer from below level 7, which does not say whom its partner is to challenge.
+func (d *dormant) staysSealed() bool { return d.context.roamer && d.seal == proxy.KeysInTheClear }
 
 func (e *Edge) callLate(d *dormant, tries int) {
 	if cameAt := e.plan.cameAt[d.Holder]; cameAt != 0 && e.now.Sub(cameAt) < fetchWait {

@@ -91,9 +91,9 @@ func (e *Edge) copyAsked(asker session.NodeID, note *fetchNote) (holders []sessi
 		case d.PassedBy != 0:
 			continue
 		case !note.orphaned:
-		case d.seal == proxy.Sealed && !d.staysSealed():
+		case d.seal == proxy.Sealed:
 			e.proxy.PassCopy(e.now, d.Copy, asker)
-		case d.seal == proxy.Sealed || !e.challengeAt(asker, note, &d.inquiries, &d.context, d.Copy):
+		case !e.challengeAt(asker, note, &d.inquiries, &d.context, d.Copy):
 			continue
 		}
 		if !slices.Contains(holders, d.Holder) {

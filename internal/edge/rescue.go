@@ -48,7 +48,8 @@ type rescue struct {
 	ue       *ue                // once it has answered rightly
 	kamf     [32]byte           // likewise
 	copyKey  session.Key        // likewise
-	ciphered [][]byte           // its messages that the home has been asked to read
+	readings int                // of its messages, by the home
+	ciphered []byte             // the last of those, until the home has answered
 	keyed    bool               // it has been sent Security Mode Command
 }
 
@@ -168,8 +169,8 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 		e.judgeAnswer(f, answerIn(r.after, pdu))
 	case !isCiphered(pdu):
 		e.judgeAnswer(f, nassec.AnswerIn(unverified(pdu)))
-	case len(r.ciphered) < maxCiphered && len(pdu) <= maxFirstMessage:
-		r.ciphered, r.endsAt = append(r.ciphered, slices.Clone(pdu)), e.now.Add(proofWait)
+	case r.readings < maxCiphered && len(pdu) <= maxFirstMessage:
+		r.readings, r.ciphered, r.endsAt = r.readings+1, slices.Clone(pdu), e.now.Add(proofWait)
 		e.askToDecipher(f)
 	}
 }
@@ -177,7 +178,7 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 // askToDecipher is repeated in each round, since the UE does not repeat its answer.
 func (e *Edge) askToDecipher(f *fetch) {
 	if r := f.rescue; r.ue == nil && len(r.ciphered) > 0 {
-		e.proxy.AskRescue(e.now, r.from, r.number, f.message.NAS, r.ciphered[len(r.ciphered)-1])
+		e.proxy.AskRescue(e.now, r.from, r.number, f.message.NAS, r.ciphered)
 	}
 }
 
@@ -187,6 +188,7 @@ func (e *Edge) answerDeciphered(m *peer.Deciphered) {
 		return
 	}
 	if r := c.fetch.rescue; r.isUnderWay(e.now) && r.number == m.Number && r.from.Session == m.Session && r.ue == nil {
+		r.ciphered = nil
 		e.judgeAnswer(c.fetch, m.Answer)
 	}
 }

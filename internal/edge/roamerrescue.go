@@ -1,25 +1,28 @@
 package edge
 
 import (
+	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
 	"baton/internal/protocol/nassec"
 	"baton/internal/protocol/peer"
 )
 
 // Only its partner has a roamer's keys. So in a roamer's rescue the home's vector only shows that the copy is current. A ground node
-// then has the partner challenge the SIM, by the steps of a registration, and the partner gives the new K_AMF.
+// then has the partner challenge the SIM, by the steps of a registration, and the partner gives the new K_AMF. That node then answers
+// the home's challenge in the SIM's place, if a keeper's copy is to be unlocked.
 
 // askPartnerForChallenge follows the home's answer.
 func (e *Edge) askPartnerForChallenge(f *fetch) {
 	r := f.rescue
-	imsi := e.proxy.SubscriberOf(r.from).String()
-	partner, node := e.topology.PartnerOf(imsi), e.proxy.AnyGroundNode(e.now)
+	name, identity := e.proxy.RoamerOf(r.from)
+	partner, node := e.topology.PartnerNamed(name), e.proxy.AnyGroundNode(e.now)
 	switch {
 	case partner == nil || partner.AUSF == "": // the agreement has ended
 		e.notFetched(f)
 	case node != 0: // or else the rescue has failed when this round ends
 		r.visit = &visit{partner: partner.Name, node: node, number: e.newRequestNumber(f.conn)}
-		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: "imsi-" + imsi})
+		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: identity})
 	}
 }
 
@@ -54,6 +57,12 @@ func (e *Edge) partnerAnswered(f *fetch, from session.NodeID, m *peer.Roaming) {
 	case m.Cause == session.CauseNone && m.Step == peer.PartnerChallenge:
 		r.endsAt = e.now.Add(proofWait)
 		e.putChallenge(f, r.ksi, m.RAND, m.AUTN)
+	case m.Cause == session.CauseNone && m.Step == peer.HomeChallenge:
+		r.copyKey, r.endsAt = r.vector.LockedKey.LockedBy(aka.LockKAMF(r.vector.LockedKAMF, m.RESStar)), e.now.Add(coreWait)
+		e.takeOver(f)
+	case m.Cause == session.CauseNone && r.seal == proxy.Sealed: // another subscriber's answer would unlock nothing
+		r.kamf = m.KAMF
+		e.askPartner(r, peer.AskRoaming{Step: peer.HomeChallenge, RAND: r.vector.RAND})
 	case m.Cause == session.CauseNone && m.IMSI == e.proxy.SubscriberOf(r.from):
 		r.kamf, r.endsAt = m.KAMF, e.now.Add(coreWait)
 		e.takeOver(f)

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"bytes"
 	"testing"
 
 	"baton/internal/edge"
@@ -99,4 +100,20 @@ func TestARoamersContextRescuesNobodyWithoutItsSIM(t *testing.T) {
 	r.sendUp(p, false)
 	r.Await(5*second, "the challenge fails", func() bool { return r.b.count(edge.AuthenticationsFailed) == 1 })
 	r.require(r.b.count(edge.Rescues) == 0, "it is rescued")
+}
+
+// Bug 4166.
+func TestARoamerIsRescuedFromItsKeepersCopy(t *testing.T) {
+	for _, ciphers := range []bool{false, true} {
+		r, p, d := newRoamerRig(t)
+		r.switchOn(p, r.a1)
+		r.wait(second)
+		_, id := r.a.KeyOfFirst()
+		kept, _ := r.b.CopyOf(id)
+		r.require(!bytes.Contains(kept, p.IMSI[:]) && !bytes.Contains(kept, []byte(p.IMSI.String())), "its keeper can read its IMSI")
+		r.a.kill()
+		p.CiphersAtOnce = ciphers
+		r.requireKeptAt(r.b1, []*phone{p})
+		r.require(r.b.count(edge.Rescues) == 1 && len(d.asked) == 2 && d.asked[1] == "imsi-"+p.IMSI.String(), "its partner was asked for %v", d.asked)
+	}
 }

@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"encoding/hex"
+	"strings"
+
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -115,8 +119,12 @@ func (s *Shard) ServeRoamers(desk RoamingDesk) { s.roaming = desk }
 
 func (s *Shard) askedForRoamer(edge session.NodeID, m *peer.AskRoaming) {
 	if desk := s.roaming; desk != nil {
+		t, homeKey := s.cfg.Topology, s.cfg.HomeKey
 		s.aside(func() func() {
-			answer := desk(edge, m)
+			answer := &peer.Roaming{Number: m.Number, Step: m.Step, Cause: session.CauseUnknownSubscriber}
+			if revealRoamer(t, homeKey, m) {
+				answer = desk(edge, m)
+			}
 			return func() { s.post.toEdge(edge, answer) }
 		})
 	}
@@ -127,4 +135,20 @@ func (p *post) toEdge(to session.NodeID, m wire.Coder) {
 	if p.s.cfg.Topology.CoreOfEdge(to) != 0 {
 		p.s.cfg.Network.ToNode(to, false, peer.EdgeMessage(m))
 	}
+}
+
+// revealRoamer gives a request the IMSI that an edge has only from a keeper's copy. It reports false if that is malformed.
+func revealRoamer(t *federation.Topology, homeKey [32]byte, m *peer.AskRoaming) bool {
+	coded, isConcealed := strings.CutPrefix(m.SUCI, peer.ConcealedForGround)
+	if !isConcealed {
+		return true
+	}
+	p := t.PartnerNamed(m.Partner)
+	output, err := hex.DecodeString(coded)
+	if p == nil || err != nil {
+		return false
+	}
+	imsi, err := aka.Reveal(p.MCC, p.MNC, output, homeKey)
+	m.SUCI = "imsi-" + imsi.String()
+	return err == nil
 }

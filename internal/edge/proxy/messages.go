@@ -75,9 +75,10 @@ func (m *prepare) Code(c *wire.Codec) {
 // standby has a checkpoint and the Data of Remember. With no State it withdraws them.
 type standby struct {
 	prepare
-	Seal  Seal // see sealed.go
-	Claim session.RootKey
-	Keys  peer.SealedKeys
+	Seal   Seal // see sealed.go
+	Claim  session.RootKey
+	Keys   peer.SealedKeys
+	Roamer *roamer
 }
 
 func (m *standby) Code(c *wire.Codec) {
@@ -89,6 +90,7 @@ func (m *standby) Code(c *wire.Codec) {
 		c.Fixed(m.Claim[:])
 	case Sealed:
 		c.Bytes((*[]byte)(&m.Keys))
+		m.codeRoamer(c)
 	default:
 		c.Fail()
 	}

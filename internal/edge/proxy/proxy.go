@@ -93,6 +93,7 @@ type ue struct {
 	journalFrom uint64         // see reader
 	verdicts    verdicts
 	refuge      refuge
+	roamer      *roamer  // see asRoamer
 	arrival     *arrival // nil unless it has come from another edge, and that may have more to say
 	cameBy      attempt  // the source and the move of an arrival that is over. What its gNB had buffered can come later.
 }

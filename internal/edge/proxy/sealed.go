@@ -58,6 +58,7 @@ func (p *Proxy) digest(holder session.NodeID, m *standby) [32]byte {
 	wire.Int(&c, &m.Session)
 	c.Bytes(&m.State)
 	c.Bytes(&m.Data)
+	m.codeRoamer(&c)
 	p.message = c.Buffer()
 	return sha256.Sum256(p.message)
 }
@@ -85,6 +86,7 @@ func (p *Proxy) seal(u *ue, m *standby) {
 		m.Claim = secret.Claim()
 		return
 	}
+	m.Roamer = p.asRoamer(u)
 	m.Number, m.Keys = hideNumber(m.Number), peer.SealKeys(keys, key, p.drawNonce(), p.digest(p.self, m))
 }
 

@@ -16,6 +16,9 @@ const (
 	HomeChallenge                           // the home's RAND, for the RESStar that answers it
 )
 
+// ConcealedForGround begins a SUCI that is an IMSI under this federation's own home key, in hexadecimal. It came with level 7.
+const ConcealedForGround = "concealed-"
+
 // AskRoaming asks a ground node to take a step. All those of one registration go to one node.
 type AskRoaming struct {
 	Number        uint64 // the edge's name for the registration
