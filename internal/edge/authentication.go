@@ -72,7 +72,7 @@ func (u *ue) answersChallenge() bool {
 	return u.procedure == authenticating
 }
 
-// rechallengeAnswered takes a protected message of a UE that has yet to get an address. Any other is a repeat of Security Mode Complete.
+// rechallengeAnswered takes a message of a UE that has yet to get an address. Any other is a repeat of Security Mode Complete.
 func (e *authenticator) rechallengeAnswered(u *ue, m nas.Message) {
 	switch m := m.(type) {
 	case *nas.AuthRsp:

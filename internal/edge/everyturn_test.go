@@ -156,6 +156,11 @@ func (r *rig) fetching(victim *site) scene {
 }
 
 var episodes = []episode{
+	{name: "a registration whose UE answers every challenge in plain", stage: func(r *rig) scene { // bug 4039
+		p := r.newPhone()
+		p.DropsKeysAtAChallenge = true
+		return r.registering(p)
+	}},
 	{"a registration with two sessions", newIMSRig, func(r *rig) scene {
 		p := r.newPhone()
 		p.WantsIMS = true

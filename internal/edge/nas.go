@@ -214,6 +214,11 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 		e.registrar.beforeSecurity(u, pdu)
 		return
 	}
+	if u.registration != nil && u.registration.rekeying && !isProtected(pdu) { // some UEs answer every challenge so
+		m, _ := parseMM(pdu)
+		e.authenticator.rechallengeAnswered(u, m)
+		return
+	}
 	// From here on all is protected and ciphered (TS 24.501 4.4.4.3, 4.4.5).
 	if !isCiphered(pdu) && u.security.nea != 0 {
 		e.counters[NASRefused]++
