@@ -151,6 +151,8 @@ type Proxy struct {
 	requests      requests
 	meshApart     bool
 
+	serialsWrapped bool // see serials.go
+
 	awaitingVerdicts map[attempt]*ue
 	closing          map[session.ID][]*ue // by the session that each had
 }
@@ -307,8 +309,7 @@ func (p *Proxy) Report(now mono.Time, msg []byte) {
 
 // add names the UE of a phone that the Beam has just made.
 func (p *Proxy) add(i phone.Index, ph phase) *ue {
-	p.serial++
-	return p.addAs(p.serial, i, ph)
+	return p.addAs(p.nextSerial(), i, ph)
 }
 
 func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {

@@ -26,8 +26,7 @@ func (p *Proxy) Register(now mono.Time, who Identity, cell session.Cell) UE {
 	p.figures[registrations]++
 	attach, ok := p.attachFor(who)
 	if !ok {
-		p.serial++
-		u := &ue{id: UE(p.serial)<<indexBits | (1<<indexBits - 1)}
+		u := &ue{id: UE(p.nextSerial())<<indexBits | (1<<indexBits - 1)}
 		p.figures[registrationsRefused]++
 		p.emit(u, Event{Kind: Ended, Cause: session.CauseBadSUCI})
 		return u.id

@@ -130,7 +130,7 @@ func (p *Proxy) dropCopy(u *ue, cause session.Cause) {
 	if p.witness != nil {
 		p.witness.Event(p.now, u.id, phone.Event{Kind: phone.Ended, Cause: cause})
 	}
-	p.emit(u, Event{Kind: Ended, Cause: cause})
+	p.emit(u, Event{Kind: Ended, Cause: cause, IMSI: u.imsi})
 	p.beam.Hold(u.id.index())
 	p.cancel(u)
 	p.retire(u)

@@ -66,6 +66,7 @@ type remains struct {
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
 	p.uptime.afresh = s.Len(records.Uptime) == 0
+	p.resumeSerials()
 	p.journal.resume(s)
 	p.restoreChannels()
 	p.restoreRequests()
@@ -81,7 +82,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 		head.Code(&c)
 		all = append(all, left{serial: Serial(serial), served: head.served, session: head.session})
 		l := &all[len(all)-1]
-		r.index(l)
+		p.index(l)
 		switch isWanted := l.served && heir.Expect(l.serial, head.data); {
 		case head.urgent:
 			r.urgent = append(r.urgent, l)
@@ -90,13 +91,14 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 		default:
 			r.others = append(r.others, l)
 		}
-		p.serial = max(p.serial, uint32(serial))
+		p.noteSerial(l.serial)
 	}
 	r.urgent = append(r.urgent, wanted...)
 	return r.served
 }
 
-func (r *remains) index(l *left) {
+func (p *Proxy) index(l *left) {
+	r := &p.remains
 	r.bySerial.Put(l.serial, l)
 	if l.served {
 		r.served++
@@ -105,7 +107,7 @@ func (r *remains) index(l *left) {
 		return
 	}
 	next := r.bySession.At(l.session)
-	for *next != nil && (*next).serial > l.serial {
+	for *next != nil && p.isOlder(l.serial, (*next).serial) {
 		next = &(*next).earlier
 	}
 	l.earlier, *next = *next, l

@@ -66,6 +66,9 @@ const (
 	FormerTunnel Kind = 64 + iota // a closed one, whose last packets its gNB may yet refuse, in the order of closing
 )
 
+// LastSerial is the proxy's last serial number, once those have come round. Its id is zero.
+const LastSerial Kind = 80
+
 // LabNote is what an edge in the lab has lately told its crowds, in the order of telling.
 const LabNote Kind = 96
 
