@@ -56,7 +56,7 @@ The target was 20,000, so the pace is 25 ms.
 ## What is left
 
 - Gateways and anchors go on sending to the issuer until a session ends. So rebalancing relieves the giver of gateways' counts only as sessions turn over.
-- Vouching covers one forwarder. In a later round a count can go by two, so no credit is given back and no barrier passed while such a round is open. A count that is stuck on both hops past the end of the round could still come after credit has been returned. It is billed all the same. [Bug 1262](bug-1262-a-count-on-two-hops.md) has what was done about it.
+- Vouching covers one forwarder. In a later round a count can go by two, so no credit is given back and no barrier passed while such a round is open. A count that is stuck on both hops past the end of the round could still come after credit has been returned. It is billed all the same. [Bug 1262](bug-1262-a-count-on-two-hops.md) closed that, on both hops.
 
 ## The steps at level 6
 

@@ -169,7 +169,7 @@ func payment(s model.SubscriberView) string {
 		text += " (" + count(expires) + " of them in its allowance and bundles)"
 	}
 	if s.HeldBytes > 0 {
-		text += " (" + humanize.Comma(int64(s.HeldBytes)) + " held until the counts of an earlier session are in)"
+		text += " (" + humanize.Comma(int64(s.HeldBytes)) + " held until it is known whether they were used)"
 	}
 	return text
 }

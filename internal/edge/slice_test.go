@@ -61,6 +61,21 @@ func TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffInAHandover(t *testing.T) {
 	}
 }
 
+// Bug 4016.
+func TestASilentSourcesSliceIsShownAsHeld(t *testing.T) {
+	const balance = 3 << 20
+	r, p := cutOffAsItFreezes(t, balance)
+	r.wait(15 * second)
+	shown := r.atHome(p)
+	r.sendLarge(p, p, farEnd, balance/largeBytes)
+	r.wait(second)
+	unspent := shown.BalanceBytes - int64(shown.HeldBytes) - int64(len(p.up.heard))*largeBytes
+	r.require(shown.HeldBytes > 0 && 0 <= unspent && unspent < largeBytes, "%d bytes of %d are held, and it could send %d packets", shown.HeldBytes, shown.BalanceBytes, len(p.up.heard))
+	r.Drop = nil
+	r.wait(40 * second)
+	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are still held", r.atHome(p).HeldBytes)
+}
+
 func TestASliceComesBackAsSoonAsTheSourceIsHeard(t *testing.T) {
 	const balance, packets = 3 << 20, 1500 // nearly all that is left
 	r, p := cutOffAsItFreezes(t, balance)
@@ -178,10 +193,10 @@ func TestAUEThatPassesItsSliceWhileItWaitsForItsTurnIsGivenAnother(t *testing.T)
 	r.requireSpentExactly(p, 40*largeBytes)
 }
 
-// retire takes an edge out of the nodes' file.
+// retire marks an edge in the nodes' file, as `baton apply` does.
 func (r *rig) retire(s *site) {
 	file := r.file.Clone()
-	file.BuryCore(s.id.Core())
+	file.Cores[s.id.Core()-1].Shards[0].Nodes[0].Retire = true
 	r.Revise(file)
 }
 

@@ -12,6 +12,9 @@ import (
 // A phone's last counts may find no core to serve it: it has detached, or its subscriber has been deleted. It then seals
 // them under a key of its last session, and any core relays them. The home keeps that key for as long as the session's tab.
 
+// lateEpoch is that of the billing.Source of such counts.
+const lateEpoch = math.MaxUint32
+
 // LateKey returns the key of a session's late reports and the number of the last that was taken, or nil.
 func (bk *books) LateKey(id session.ID) *billing.Late {
 	t, l := bk.tabs.Peek(id), bk.sessions.Get(id)
@@ -36,7 +39,7 @@ func (bk *books) LateReport(id session.ID, report uint32, counts []session.Count
 	}
 	own.Late, late.Report = late, max(late.Report, report)
 	// The phone's own word needs no warrant.
-	phone := billing.Source{Ownership: billing.Ownership{Epoch: math.MaxUint32}, Owner: true, UnixMs: bk.date(0)}
+	phone := billing.Source{Ownership: billing.Ownership{Epoch: lateEpoch}, Owner: true, UnixMs: bk.date(0)}
 	for _, n := range counts {
 		t := bk.tab(n.Session)
 		epoch, isLastWord := n.IsLastWord()

@@ -187,7 +187,7 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 	for _, bundle := range b.bundles {
 		rh.bundles.add(sub.imsi, bundle)
 	}
-	if len(b.ended) > 0 {
+	if len(b.ended) > 0 || len(b.paid) > 0 && rh.AtLevel(level.V7) {
 		rh.bundles.putPast(sub.imsi, b.ended, b.paid)
 	}
 	converts := b.ofLevel4 && rh.AtLevel(level.V5)

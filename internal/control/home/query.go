@@ -111,7 +111,7 @@ func (sub *subscriber) begins(prefix []byte) bool {
 func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
 		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: pv.plans.list[sub.plan].Name, Anchor: sub.anchor,
-		Profile: pv.profiles.of(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
+		Profile: pv.profiles.of(sub), BalanceBytes: sub.balance(), HeldBytes: pv.books.unusable(sub),
 		Allowances: pv.bundles.allowances(sub), PastAllowance: pv.profiles.pastAllowance(sub),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch, Holder: sub.holder, IMS: sub.ims,
 		MovedAt: pv.topUps.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: pv.mayBeDoubled(sub),

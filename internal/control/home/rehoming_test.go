@@ -338,3 +338,28 @@ func TestANewHomeRefusesTheConsumersThatWereForgotten(t *testing.T) {
 	deliver(p.fixture, p.taker)
 	p.require(p.taker.Consumers.CommitLedger(p.taker.ledger, &admin.CommitLedger{Consumer: "old"}) != nil, "it has a cursor at the new home")
 }
+
+// Bug 4192. A count from before the second sale comes after one that has used up the first bundle.
+func TestALateCountTakesItsBundleAtANewHomeToo(t *testing.T) {
+	p := newPair(t)
+	p.SetLevel(level.V7)
+	p.taker.SetLevel(level.V7)
+	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
+	p.buy("first", 1000, 100)
+	l := p.attach(source)
+	p.sub().rated = true
+	p.Books.newRating(p.sub())
+	p.sub().version++
+	early := p.sub().terms().Version
+	p.buy("second", 1000, 200)
+	report := func(f *fixture, version session.Version) {
+		n := session.Count{Account: session.Account{Session: l.id, Credit: version}, Kind: session.Received, Bytes: 1000}
+		f.Books.Counts(source, &peer.Counts{Ref: l.ref(), IMSI: imsi, Warrant: session.NewWarrant(&p.key, l.id, imsi, l.epoch, source), Counts: []session.Count{n}})
+	}
+	report(p.fixture, p.sub().terms().Version)
+	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.TopUp, Bytes: 1000, Key: "lasting"}, 0)
+	p.move()
+	report(p.taker, early)
+	parts := p.taker.bundles.partsOf(p.taker.sub())
+	p.require(parts.Lasting == 1000 && parts.Expiring() == 0, "it has %+v", parts)
+}

@@ -1,6 +1,8 @@
 package home
 
 import (
+	"slices"
+
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -26,8 +28,44 @@ func (bk *books) spanOf(t *billing.Tab, n session.Count, by billing.Source) bill
 	by.UntilUnixMs = min(by.UnixMs+readingMs, bk.unixMs)
 	if since := bk.unheardSince(t, n); since != 0 && since < by.UnixMs-readingMs {
 		by.SinceUnixMs = since
+	} else if (n.Kind.IsEarlier() || by.Epoch == lateEpoch) && bk.AtLevel(level.V7) {
+		by.SinceUnixMs = bk.readingBegan(t, n, by)
+	}
+	if by.SinceUnixMs != 0 && bk.AtLevel(level.V7) {
+		by.SinceUnixMs = min(max(by.SinceUnixMs, bk.sessionBegan(t)), by.UnixMs)
 	}
 	return by
+}
+
+// readingBegan is for a count that the phone has taken away from the core that carried its bytes. That core had dated them,
+// but this may have overtaken its reading. It returns the earliest time at which that reading can have begun.
+func (bk *books) readingBegan(t *billing.Tab, n session.Count, by billing.Source) int64 {
+	leftUnixMs, cameUnixMs := by.UnixMs, int64(0)
+	if n.Kind.IsEarlier() {
+		var left session.EpochBits
+		n, left = n.Earlier()
+		l := bk.sessions.Get(n.Session)
+		if i := l.placeOfEpoch(left); i >= 0 {
+			cameUnixMs = l.recent[i].UnixMs
+			if i+1 < len(l.recent) {
+				leftUnixMs = min(leftUnixMs, l.recent[i+1].UnixMs)
+			}
+		}
+	}
+	return max(leftUnixMs-session.PhoneCountTakes.Milliseconds(), cameUnixMs, t.RoseUnixMs(n.Kind))
+}
+
+// sessionBegan returns a time before which a session has carried nothing.
+func (bk *books) sessionBegan(t *billing.Tab) int64 {
+	if l := bk.sessions.Get(t.Session); l != nil {
+		if i := slices.IndexFunc(l.recent[:], func(r admin.Transfer) bool { return r.How == admin.ByAttach }); i >= 0 {
+			return l.recent[i].UnixMs
+		}
+	}
+	if sub := bk.subscribers.at(Row(t.Row)); t.Ownership.Epoch >= sub.holder.FirstEpoch {
+		return sub.holder.CreatedUnixMs
+	}
+	return 0
 }
 
 // noteFigure merges what a replica says that a phone has not reported.
@@ -36,6 +74,9 @@ func (bk *books) noteFigure(t *billing.Tab, n session.Count, by billing.Source) 
 	t.NoteUnreported(n, by)
 	if first && t.Unreported() > 0 {
 		t.DateUnreported(by.UnixMs)
+	}
+	if n.Kind == session.Unconfirmed && bk.subscribers.at(Row(t.Row)).prepaid && bk.AtLevel(level.V7) {
+		t.NoteOpen(bk.agreedUnixMs)
 	}
 }
 

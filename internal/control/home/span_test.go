@@ -67,3 +67,46 @@ func TestARecordOfAFormerCoreBeginsNoEarlierThanItsCountsWereLastWhole(t *testin
 		t.Errorf("the record is from %d to %d ms ago", first, last)
 	}
 }
+
+// Bug 4018.
+func TestARecordOpensBeforeTheBytesOfACountThatHasOvertakenItsReading(t *testing.T) {
+	for name, c := range map[string]struct {
+		lastReadingAgoMs, wantAgoMs int64
+		late                        bool
+	}{
+		"at a handover": {9000, 9000, false}, "at a handover after a rest": {600_000, 12_000, false}, "in a late report": {9000, 9000, true},
+	} {
+		s := newShop()
+		x := s.attach(0, firstPlane)
+		s.reportNow(x.received(1000))
+		s.lastSpan()
+		s.pass(c.lastReadingAgoMs)
+		if c.late {
+			s.Books.LateReport(x.ID, 1, []session.Count{x.received(9000)})
+		} else {
+			s.stage(0, secondPlane)
+			l := s.liveOf(0)
+			s.Rehoming.Report(secondPlane, &peer.Confirm{Ref: l.grantRef(), Ticket: s.Mobility.ticket(l, l.grant.Epoch, secondPlane)}, s.nowUnixMs)
+			left, _ := x.received(9000).AsOf(x.Epoch)
+			s.reportNow(left)
+		}
+		if first, last := s.lastSpan(); first != c.wantAgoMs || last != 0 {
+			t.Errorf("%s: the record is from %d to %d ms ago", name, first, last)
+		}
+	}
+}
+
+// Bug 4018.
+func TestNoRecordOpensBeforeItsSession(t *testing.T) {
+	s := newShop()
+	id, _ := s.Authentication.Issue(&Issue{})
+	s.Mobility.Request(&SessionRequest{ID: id, Shard: firstPlane, Attach: true, Rates: true}, s.nowUnixMs)
+	x := s.present(0)
+	s.pass(2000)
+	s.reportNow(session.Count{Account: x.account(), Kind: session.Unreported, Bytes: session.UnreportedFigure(1, 500)})
+	s.pass(60_000)
+	s.reportNow(x.received(500))
+	if first, _ := s.lastSpan(); first != 62_000 {
+		t.Errorf("the record opens %d ms ago", first)
+	}
+}

@@ -28,6 +28,17 @@ func (sub *subscriber) held() uint64 {
 	return uint64(max(sub.balance()-usable, 0))
 }
 
+// unusable is held, with what the live session keeps back itself: for receivers that are silent, and as a silent source's slice.
+func (bk *books) unusable(sub *subscriber) uint64 {
+	l := bk.sessions.Get(sub.latest)
+	if !sub.prepaid || !sub.inSession || l == nil {
+		return sub.held()
+	}
+	toGateways, toPhones := bk.tabs.Get(l.id).Stalled(bk.loggedUnixMs, l.secrets != nil && len(l.secrets.silent) > 0)
+	billedSince := sub.own - min(sub.own, sub.reported)
+	return min(sub.held()+toPhones+toGateways-min(toGateways, billedSince), uint64(max(sub.balance(), 0)))
+}
+
 func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }
 
 // hasRoomForBalance reports whether the subscriber's session can keep the counts of another credit version apart.

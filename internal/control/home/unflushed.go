@@ -180,7 +180,7 @@ func (b *Bookkeeper) askEdge(t *federation.Topology, m EdgeFlushed) (retired boo
 	if t.CoreOfEdge(m.Edge) != 0 {
 		b.post.ToNode(m.Edge, &peer.AskFlushed{Ref: m.Ref})
 	}
-	return t.Is(m.Edge.Core(), federation.Retired)
+	return t.IsRetiredEdge(m.Edge)
 }
 
 // hasFlushed answers a slice's question, or passes it on to the edge.

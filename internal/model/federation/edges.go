@@ -148,6 +148,11 @@ func (t *Topology) indexEdges() {
 
 func (c *Core) isEdgeInService() bool { return c.Kind == Edge && !c.Shards[0].Nodes[0].Retire }
 
+// IsRetiredEdge is false for an edge that this file does not have yet.
+func (t *Topology) IsRetiredEdge(n session.NodeID) bool {
+	return t.Is(n.Core(), Edge) && !t.Core(n.Core()).isEdgeInService()
+}
+
 // Edges returns the edges that are not retired, in file order. The caller must not change the list.
 func (t *Topology) Edges() []session.NodeID { return t.edges.all }
 

@@ -199,7 +199,7 @@ type SubscriberInfo struct {
 	Anchor        session.CoreID
 	Profile       session.Profile
 	BalanceBytes  int64  // below zero after an overspend
-	HeldBytes     uint64 // of that, what sessions that have ended may have spent
+	HeldBytes     uint64 // of that, what may have been spent, and cannot be used until that is known
 	Allowances    Allowances
 	PastAllowance bool // its plan slows it
 	FixedAddress  session.Address

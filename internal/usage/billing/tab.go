@@ -42,6 +42,7 @@ type Tab struct {
 	phones      *toPhones    // nil until there is a count of that kind
 	unreported  *unreported  // likewise
 	unconfirmed *unreported  // likewise
+	stalls      *stalls      // nil unless it has uplink open
 	old         *oldTab      // nil unless the old rules apply
 	kept        *keptFigures // nil unless it has been rescued with little credit
 	branchAges  *branchAges  // nil until it has had a second branch
@@ -288,6 +289,9 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		wire.List(c, &t.epochs, (*epochSpend).code)
+	}
+	if c.Since(7) && wire.Optional(c, &t.stalls) {
+		t.stalls.code(c)
 	}
 }
 

@@ -80,7 +80,7 @@ type SubscriberView struct {
 	Barred       bool         `json:"barred"`
 	Prepaid      bool         `json:"prepaid"`
 	BalanceBytes int64        `json:"balance_bytes" doc:"As of the usage that has reached the ledger; below zero after an overspend"`
-	HeldBytes    uint64       `json:"held_bytes,omitempty" doc:"The part of the balance that cannot be used yet, because a session that has ended may have spent it"`
+	HeldBytes    uint64       `json:"held_bytes,omitempty" doc:"The part of the balance that cannot be used yet, because an earlier session or edge may have spent it, or it was sent to a receiver that is silent"`
 	FixedAddress string       `json:"fixed_address,omitempty"`
 	Version      uint32       `json:"version" doc:"The profile version"`
 	Epoch        uint32       `json:"epoch" doc:"The highest epoch issued"`
