@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -43,7 +44,8 @@ type courier struct {
 	rounds  map[text.Party]*round
 	ready   []text.Party
 	repeats [repeatSteps][]repeat // one queue for each length of wait, so that each is in order of time
-	heardAt map[session.ShardID]mono.Time
+	heard   map[session.ShardID]spell
+	sent    map[text.Party]*sentLetters // until the mailbox is empty: see doubt.go
 	encoded []byte
 }
 
@@ -61,6 +63,7 @@ func (l *Leader) prompt(p text.Party) {
 	}
 	if len(l.s.waitingFor(p)) == 0 {
 		delete(l.rounds, p)
+		delete(l.sent, p)
 		return
 	}
 	r := l.rounds[p]
@@ -82,11 +85,11 @@ func (l *Leader) inherit(p text.Party) {
 
 // Heard notes a core's request for its lease. If that ends a silence, its phones' letters are delivered at once.
 func (l *Leader) Heard(now mono.Time, core session.ShardID) {
-	isBack := now.Sub(l.heardAt[core]) >= silence
-	l.heardAt[core] = now
-	if !isBack {
+	if last := l.heard[core]; now.Sub(last.until) < silence {
+		l.heard[core] = spell{last.from, now}
 		return
 	}
+	l.heard[core] = spell{now, now}
 	for _, queue := range l.repeats {
 		for _, due := range queue {
 			if due.owner == core {
@@ -146,6 +149,7 @@ func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 			l.post.ToCore(node, &text.Deliver{Session: to.Session, Piece: pieces[i], Taken: letters[0].Taken})
 		}
 		r.sentAt, extra = l.now, len(pieces)-1
+		l.noteSent(p, to.Owner, l.now, pieces[0].Last)
 	}
 	step := min(r.tries, repeatSteps-1)
 	r.tries++ // it may wrap, which costs a few quick tries
@@ -178,7 +182,12 @@ func (l *Leader) expire(p text.Party) {
 	if r := l.rounds[p]; r != nil {
 		sentAt = max(sentAt, r.sentAt)
 	}
-	if sentAt == 0 || l.now.Sub(sentAt) >= answerWait {
+	if sentAt != 0 && l.now.Sub(sentAt) < answerWait {
+		return
+	}
+	if through := l.inDoubt(p); through != 0 && l.s.atLevel(level.V7) {
+		l.post.Propose(&text.ExpireInDoubt{Party: p, Through: through})
+	} else {
 		l.post.Propose(&text.Expire{Party: p})
 	}
 }

@@ -22,6 +22,8 @@ var bodies = wire.NewUnion(
 	&Progress{},
 ).Since(6,
 	&Submission{}, &Verdict{}, &Acknowledgement{},
+).Since(7,
+	&ExpireInDoubt{},
 )
 
 // Format implements wire.Formatted.
@@ -320,6 +322,18 @@ type Expire struct {
 func (m *Expire) Code(c *wire.Codec) {
 	wire.Int(c, &m.Party)
 	m.To.Code(c)
+}
+
+// ExpireInDoubt is Expire for a mailbox whose letters, up to a number, were sent to a core that may have an answer and cannot pass it on.
+type ExpireInDoubt struct {
+	Party   Party
+	Through uint64
+}
+
+// Code implements wire.Coder.
+func (m *ExpireInDoubt) Code(c *wire.Codec) {
+	wire.Int(c, &m.Party)
+	wire.Int(c, &m.Through)
 }
 
 // Elapsed moves a home's clock on by one step, which its leader has seen pass.

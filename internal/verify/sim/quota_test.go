@@ -55,6 +55,7 @@ var neverPlayed = map[string]string{
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",
 	"shard.gatewayPlaces":    "it needs a revision of the file, and the simulation has none; it lists the gateway nodes",
 	"shard.keepDocument":     "it needs a signed document, and touches no table but the few others",
+	"text.ExpireInDoubt":     "it needs a cut, and is text.Expire with one more pass over what has expired",
 	"text.Ask":               onlySaid,
 	"text.Holders":           onlySaid,
 	"text.Deliver":           onlySaid,

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -220,4 +221,25 @@ func TestTextingSeedsWhileHomesChange(t *testing.T) {
 		return (&chaos{world: newWorld(seed, trace).withTexts(), growing: true, rehoming: true}).result()
 	}
 	playSeeds(t, run, usualTextingSeeds/2, textBranches[:1], nil)
+}
+
+// Bug 4193.
+func TestATextWhoseAnswerIsInACutOffCoreIsNotReportedAsExpired(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut  bool
+		want text.Outcome
+	}{"its core is cut off": {true, text.Unconfirmed}, "its phone is off": {false, text.Expired}} {
+		stage(t, name, 2, longLease(), func(s scene) {
+			a, _ := s.correspondents()
+			s.openApplication()
+			if c.cut {
+				s.cut(s.nodesOfCore(planeA), slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.id.Core() == planeA }))
+			} else {
+				a.handset.switchOff()
+			}
+			code := s.sendText(conversation{nil, a, s.numberOf(a)}, "1234", text.Terms{Validity: 3 * second})
+			s.within(20*second, "a report", func() bool { return code.outcome != 0 })
+			s.require(code.outcome == c.want && len(code.takers) > 0 == c.cut, "it is reported as %v, and has reached %v", code.outcome, code.takers)
+		})
+	}
 }
