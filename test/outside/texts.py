@@ -78,7 +78,8 @@ def texts(r):
             yield "it has one report, if that was asked for", len(told) >= 1 and all(map(ack_may_be_lost, told[:-1])), say(body)
         for outcome in outcomes:
             across = saved[body] < r.restore[1] < told[-1]["t"]
-            true = {"delivered": body in got and text["report"], "unknown_number": text["to"] == UNKNOWN, "unconfirmed": across,
+            true = {"delivered": body in got and text["report"], "unknown_number": text["to"] == UNKNOWN,
+                    "unconfirmed": across or "validity_seconds" in text and bool(r.severed([u for u, n in enumerate(numbers) if n == text["to"]], saved[body], told[0]["t"])),
                     "expired": "validity_seconds" in text and (body not in got or ack_may_be_lost(got[body][-1]) or r.touched(got[body][-1]["ue"], got[body][-1]["t"], told[0]["t"]))}
             yield "a report is true", bool(true.get(outcome)), say(body)
     mine = bills_by_ue(r)

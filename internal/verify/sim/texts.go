@@ -305,12 +305,14 @@ func (w *world) noteReport(by *handset, l *text.Letter) {
 	w.mark("a text is reported: " + l.Outcome.String())
 }
 
+func (t *sentText) timedOut() bool { return t.outcome == text.Expired || t.outcome == text.Unconfirmed }
+
 // isTrue reports whether a text's report can be right.
 func (x *texting) isTrue(t *sentText) bool {
 	switch t.outcome {
 	case text.Delivered:
 		return len(t.takers) > 0 && t.terms.WantsReport
-	case text.Expired:
+	case text.Expired, text.Unconfirmed:
 		return t.terms.Validity != 0
 	case text.ReceiverGone:
 		return x.deleted[t.to]
@@ -378,12 +380,12 @@ func (w *world) checkTextBills() {
 		surely := len(t.takers) > 0 || t.outcome != 0 && t.outcome != text.NoNumber
 		if t.from == nil {
 			to = billedTo{t.to, session.UsageTextIn}
-			surely = surely && t.outcome != text.UnknownNumber && (t.outcome != text.Expired || len(t.takers) > 0)
+			surely = surely && t.outcome != text.UnknownNumber && (!t.timedOut() || len(t.takers) > 0)
 		}
 		if surely {
 			least[to] += text.Segments(t.body)
 		}
-		if surely || x.deleted[t.sender()] || t.outcome == text.Expired {
+		if surely || x.deleted[t.sender()] || t.timedOut() {
 			most[to] += text.Segments(t.body)
 		}
 	}
