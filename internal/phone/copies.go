@@ -13,6 +13,7 @@ import (
 //
 // A mistake can lose only leg 1's copy of a frame, while leg 0 works. The record's counter is noted, since its replica waits for a report
 // of it. Nothing has shown that to be authentic, so it must be the very next, and few in a row are taken on trust.
+// An authentic record under such a counter is still taken.
 
 const (
 	mostUnread = 15
@@ -23,7 +24,7 @@ const (
 // dueCopies is the frames that leg 0 has brought in this interval, and leg 1 has yet to.
 type dueCopies struct {
 	serials [2]radio.Serial // the latest first; zero for none
-	unread  uint8           // records since leg 1's last authentic one
+	unread  uint8           // records since an authentic one of leg 1's last caught up with them
 }
 
 // hasHeard reports whether a replica's next records could tell the monitor nothing new.
@@ -35,9 +36,10 @@ func (mon *monitor) hasHeard(now mono.Time, from session.NodeID) bool {
 // noteCopy follows a record that was opened in an interval, and fitted it.
 func (p *phone) noteCopy(r *radio.Reader) {
 	c := &p.dueCopies
-	if r.Node != p.node {
+	switch {
+	case r.Node != p.node && r.Counter >= p.streams.slot(r.Node).lastUnread:
 		c.unread = 0
-	} else if r.Hears {
+	case r.Node == p.node && r.Hears:
 		c.serials = [2]radio.Serial{r.Serial(), c.serials[0]}
 	}
 }
@@ -57,6 +59,7 @@ func (p *phone) dropsCopy(r *radio.Reader) bool {
 	if guard.stream != r.Stream || r.Counter != guard.records.High()+1 || !p.isFresh(r) {
 		return false
 	}
+	guard.noteUnread(r.Counter)
 	p.dueCopies.unread++
 	return true
 }

@@ -128,3 +128,28 @@ func TestForgedCopiesAdvanceAReplayWindowOnlyALittle(t *testing.T) {
 		t.Errorf("the window is %d counters ahead of the replica", ahead)
 	}
 }
+
+// Bug 4167. Somebody on the path forges a copy under each counter that leg 1 is about to use.
+func TestAForgedCopyCostsNoRecord(t *testing.T) {
+	c := inInterval(t)
+	for range 100 {
+		sent := c.counters[1]
+		for range mostUnread {
+			c.beam.Receive(c.now, spoiled(c.seal(1)))
+		}
+		c.counters[1] = sent
+		c.speak()
+		genuine := c.seal(1)
+		if c.beam.Receive(c.now, slices.Clone(genuine)); c.delivered() != 1 {
+			t.Fatalf("frame %d, which only leg 1 has brought, was delivered %d times", c.number, c.delivered())
+		}
+		if ahead := c.acknowledged() - c.counters[1]; ahead > mostUnread {
+			t.Fatalf("the window is %d counters ahead of the replica", ahead)
+		}
+		c.speak()
+		if c.beam.Receive(c.now, genuine); c.delivered() != 0 {
+			t.Fatalf("frame %d was delivered again", c.number)
+		}
+		c.beam.Receive(c.now, c.seal(0))
+	}
+}

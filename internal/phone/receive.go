@@ -187,7 +187,7 @@ func (p *phone) sealed(r *radio.Reader) bool {
 // isFresh notes the counter of an authentic record, and reports whether that is new.
 func (p *phone) isFresh(r *radio.Reader) bool {
 	guard := p.streams.of(r.Node, r.Stream)
-	if !guard.records.Fresh(r.Counter) {
+	if !guard.fresh(r.Counter) {
 		p.endInterval().emit(Event{Kind: Stale, Stamp: Stamp{r.Node, r.Epoch, r.Version}})
 		return false
 	}

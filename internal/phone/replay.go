@@ -15,6 +15,23 @@ type replayGuard struct {
 	stream  uint64
 	records radio.Window
 	midway  bool // the edge's last process may have heard the counters that records lacks
+	// unread has a bit for each counter up to lastUnread that records has only on trust: see copies.go. The lowest is that one's.
+	unread     uint16
+	lastUnread uint32
+}
+
+func (g *replayGuard) noteUnread(counter uint32) {
+	g.unread, g.lastUnread = g.unread<<(counter-g.lastUnread)|1, counter
+}
+
+// fresh notes the counter of an authentic record, and reports whether it is the first under that.
+func (g *replayGuard) fresh(counter uint32) bool {
+	if g.records.Fresh(counter) {
+		return true
+	}
+	bit := g.unread & (1 << (g.lastUnread - counter))
+	g.unread &^= bit
+	return bit != 0
 }
 
 // replayGuards has a guard for each stream heard in this epoch. A recording of a
