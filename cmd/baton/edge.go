@@ -179,15 +179,7 @@ func printMembers(cmd *cobra.Command, edges []model.EdgeStatus) error {
 	return t.print(cmd)
 }
 
-// startedAs returns the name that covers all of an edge's nodes.
-func startedAs(t *federation.Topology, edge session.NodeID) string {
-	if t.Partner(edge) != 0 {
-		return t.Core(edge.Core()).Name
-	}
-	return t.NodeName(edge)
-}
-
-// diagnoseEdges takes a gNB that is not connected for no trouble of the federation's: it may be switched off, or yet to be set up.
+// diagnoseEdges adds notes to the edges' troubles. A gNB that has never connected is only one of those: it may be yet to be set up.
 func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes []string) {
 	leaders := status.Leaders()
 	for _, e := range status.Edges {
@@ -199,22 +191,19 @@ func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes
 			notes = append(notes, fmt.Sprintf("nothing is known of %s while %s does not answer", e.Name, e.Core))
 			continue
 		}
+		for _, trouble := range e.Troubles {
+			troubles = append(troubles, trouble.Text)
+		}
 		if e.Report == nil {
-			troubles = append(troubles, fmt.Sprintf("%s does not hear %s, so its gNBs have no service; `baton up %s` starts it", e.Core, e.Name, startedAs(t, id)))
 			continue
 		}
-		if len(e.Members) > 0 && !e.Report.HasMirror() {
-			troubles = append(troubles, fmt.Sprintf("%s has no mirror, so its calls would end with its machine: %s", t.Core(id.Core()).Name, cmp.Or(e.Report.Unmirrored, "the first copy is under way")))
-		} else if len(e.Members) == 0 && !t.Node(id).Address.Addr().IsLoopback() {
+		if len(e.Members) == 0 && !t.Node(id).Address.Addr().IsLoopback() {
 			notes = append(notes, fmt.Sprintf("%s has no mirror, so its calls would end with its machine; docs/guides/gnb.md says how to add one", e.Name))
-		}
-		if e.Report.Load.Overloaded {
-			troubles = append(troubles, fmt.Sprintf("%s is overloaded, so its calls lose frames; give it a processor of its own, or give %s another edge", e.Name, e.Core))
 		}
 		if e.Report.Revision < t.Revision {
 			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; if that lasts, see its log", e.Name))
 		}
-		if e.Report.Refusal != "" {
+		if e.Report.Refusal != "" && !e.Report.Faulty {
 			notes = append(notes, e.Name+": "+e.Report.Refusal)
 		}
 		var away []string

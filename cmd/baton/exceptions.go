@@ -31,7 +31,7 @@ func keepExceptions(t *federation.Topology, status model.Status, troubles, notes
 	}
 	if all := len(status.Edges); all > mostLines {
 		status.Edges = slices.DeleteFunc(slices.Clone(status.Edges), func(e model.EdgeStatus) bool {
-			return e.Report != nil && !e.Report.Load.Overloaded && (len(e.Members) == 0 || e.Report.HasMirror())
+			return e.Report != nil && len(e.Troubles) == 0
 		})
 		notes = append(notes, fmt.Sprintf("--all also lists the %d edges that are up", all-len(status.Edges)))
 	}

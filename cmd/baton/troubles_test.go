@@ -37,16 +37,13 @@ func TestASilentSiteIsLostUnlessARepairHasPutOnlyRevokedNodesThere(t *testing.T)
 func TestAnEdgeIsCalledDownOnlyByACoreThatAnswers(t *testing.T) {
 	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
 	core := f.Cores[0]
-	edge := federationtest.AddEdge(&f, core.ID, 1)
+	federationtest.AddEdge(&f, core.ID, 1)
 	topology, err := federation.New(f)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, leader := range []*admin.NodeStatus{nil, {Node: core.ID.Shard(0).Node(0)}} {
-		troubles, notes := diagnoseEdges(topology, model.Status{
-			Shards: []model.ShardStatus{{Leader: leader}},
-			Edges:  []model.EdgeStatus{{Name: topology.NodeName(edge), Core: core.Name}},
-		})
+		troubles, notes := diagnoseEdges(topology, model.StatusOf(topology, []model.ShardStatus{{Leader: leader}}))
 		if len(troubles)+len(notes) != 1 || (len(troubles) == 1) != (leader != nil) {
 			t.Errorf("with the leader %v, the troubles are %q and the notes %q", leader, troubles, notes)
 		}
@@ -63,10 +60,9 @@ func TestAnOverloadedEdgeIsATrouble(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, load := range []peer.EdgeLoad{{BusyPercent: 85}, {BusyPercent: 40, Overloaded: true}} {
-		troubles, _ := diagnoseEdges(topology, model.Status{
-			Shards: []model.ShardStatus{{Leader: &admin.NodeStatus{Node: core.ID.Shard(0).Node(0)}}},
-			Edges:  []model.EdgeStatus{{Name: topology.NodeName(edge), Core: core.Name, Report: &peer.EdgeReport{Revision: topology.Revision, Load: load}}},
-		})
+		heard := admin.HeardEdge{Edge: edge, EdgeReport: peer.EdgeReport{Revision: topology.Revision, Load: load}}
+		leader := &admin.NodeStatus{Node: core.ID.Shard(0).Node(0), Edges: []admin.HeardEdge{heard}}
+		troubles, _ := diagnoseEdges(topology, model.StatusOf(topology, []model.ShardStatus{{Leader: leader}}))
 		if (len(troubles) == 1) != load.Overloaded {
 			t.Errorf("with %+v the troubles are %q", load, troubles)
 		}

@@ -379,6 +379,7 @@ func (s *Lanes) Status() Status {
 	for _, l := range s.lanes {
 		part := l.Status()
 		all.Registered, all.Connected, all.Sessions = all.Registered+part.Registered, all.Connected+part.Connected, all.Sessions+part.Sessions
+		all.Forgotten += part.Forgotten
 		for i, g := range part.GNBs {
 			all.GNBs[i].UEs, all.GNBs[i].Calls = all.GNBs[i].UEs+g.UEs, all.GNBs[i].Calls+g.Calls
 		}

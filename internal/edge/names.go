@@ -58,6 +58,11 @@ func (l *nameList) unlistAnswerer(g *gnb) {
 
 func (l *nameList) hasAnswerer(g *gnb) bool { return slices.Contains(l.answerers, entryFor(g)) }
 
+// hasAnswered is hasAnswerer under any name.
+func (l *nameList) hasAnswered(g *gnb) bool {
+	return slices.ContainsFunc(l.answerers, func(entry uint64) bool { return uint32(entry>>32) == g.ID })
+}
+
 // NamesChanged reports whether AppendNames has something new.
 func (e *Edge) NamesChanged() bool {
 	return (e.names.changed || slices.ContainsFunc(e.ledLanes(), func(l *lane) bool { return l.names.changed })) && !e.isRestoring()
@@ -116,7 +121,9 @@ func (e *Edge) readNames(lostRecords bool) {
 		case ofGNBs:
 			e.names.answerers = append(e.names.answerers, entry)
 		case lostRecords && e.owns(n2.TMSI(entry>>32)):
-			e.addUntold(n2.TMSI(entry>>32), n2.TMSI(entry))
+			if u := e.addUntold(n2.TMSI(entry>>32), n2.TMSI(entry)); u != nil {
+				u.forgotten = true
+			}
 		}
 	}
 }

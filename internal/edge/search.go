@@ -30,8 +30,10 @@ type untold struct {
 	place    int           // in search.all
 	wait     time.Duration // after its next page
 	answered bool
-	isDue    bool
-	timer    timer
+	// forgotten says that its records were lost. Any other UE here is meant to have no session.
+	forgotten bool
+	isDue     bool
+	timer     timer
 }
 
 type search struct {

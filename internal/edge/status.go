@@ -14,6 +14,7 @@ type Status struct {
 	Registered int // UEs
 	Connected  int // of those, the ones that are not idle
 	Sessions   int // PDU sessions
+	Forgotten  int // UEs whose records it has lost, and that have answered no page
 	Refusal    *Refusal
 	Counters   Counters
 }
@@ -24,6 +25,7 @@ type GNBStatus struct {
 	Name    string // as the gNB gave it
 	Address netip.Addr
 	Up      bool // it has completed NG Setup, and its association lasts
+	Lost    bool // it is not up, and has been
 	UEs     int  // its connections
 	Calls   int  // of those, the ones that have lately carried voice
 	Mute    bool // it has been sent downlink, and answers nothing on N3, or too little
@@ -45,9 +47,15 @@ func (e *Edge) Status() Status {
 			calls[u.conn.gnb]++
 		}
 	}
+	for _, u := range e.search.all {
+		if u.forgotten && !u.answered {
+			s.Forgotten++
+		}
+	}
 	for _, g := range e.gnbs {
+		lost := g.association == nil && (g.areas != nil || e.names.hasAnswered(g))
 		mute := !g.path.Answers && g.path.mute.wait > pathEvery
-		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections), Calls: calls[g], Mute: mute})
+		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, Lost: lost, UEs: len(g.connections), Calls: calls[g], Mute: mute})
 	}
 	return s
 }

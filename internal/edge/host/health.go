@@ -137,7 +137,11 @@ func (l *loop) report(now mono.Time) {
 		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
 		Load: l.fullness.load(now, l.figures.shed+status.Counters[edge.CallsRefused]),
 	}}
+	r.report.Forgotten, r.report.Faulty = status.Forgotten, l.fault() != ""
 	for _, g := range status.GNBs {
+		if g.Lost {
+			r.report.LostGNBs = append(r.report.LostGNBs, g.ID)
+		}
 		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs, Calls: g.Calls})
 	}
 	if r.report.Refusal != "" && r.report.Refusal != before.report.Refusal {
@@ -167,13 +171,21 @@ func (l *loop) unready(now mono.Time) error {
 	return nil
 }
 
-// refusal returns what the operator has to mend between the edge and a gNB, if anything.
-func (l *loop) refusal(now mono.Time, status *edge.Status) string {
+// fault returns what is wrong with the edge's own machine, if anything.
+func (l *loop) fault() string {
 	if lame := l.addresses.Lame(); lame != "" {
 		return "its gNBs or its core cannot reach it: " + lame
 	}
 	if l.records.Spilled() {
 		return "/dev/shm is full, so its UEs would lose their sessions if it were restarted; make room there, and restart it"
+	}
+	return ""
+}
+
+// refusal returns what the operator has to mend between the edge and a gNB, if anything.
+func (l *loop) refusal(now mono.Time, status *edge.Status) string {
+	if fault := l.fault(); fault != "" {
+		return fault
 	}
 	if ofSetup := status.Refusal; ofSetup != nil {
 		return fmt.Sprintf("it refused gNB %d at %v: %s", ofSetup.GNB, ofSetup.Address, ofSetup.Why)

@@ -99,3 +99,28 @@ func TestAPairShowsItsMembersAndWhyItHasNoMirror(t *testing.T) {
 	b.Has("#edges .bad", 0)
 	b.CheckClean()
 }
+
+// Bug 4023.
+func TestALostGNBAndForgottenUEsAreProblems(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, 2, nil)
+	f.addEdge(t, 1)
+	tell := func(registered int, losses peer.EdgeLosses) {
+		f.with(func() {
+			report := &f.statuses[plane(2)].Edges[0]
+			report.GNBs, report.Registered, report.EdgeLosses = []peer.GNBReport{{ID: 1, Up: true}, {ID: 7}}, registered, losses
+		})
+	}
+	tell(5, peer.EdgeLosses{})
+	b := f.openOn(t, "001010000000007")
+	b.Shows("#health", "All well")
+
+	tell(5, peer.EdgeLosses{LostGNBs: []uint32{7}})
+	b.Shows("#troubles .bad", "edge-1.0.0 has lost gNB 7")
+	b.Shows("#health", "1 problem")
+
+	tell(0, peer.EdgeLosses{Forgotten: 5})
+	b.Shows("#troubles .bad", "edge-1.0.0 has forgotten its UEs, and 5 have")
+	b.Has("#edges .good", 0)
+	b.CheckClean()
+}

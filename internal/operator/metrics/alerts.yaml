@@ -17,10 +17,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has no leader, so it saves nothing and soon stops forwarding. Bring a majority of its nodes back."
+      # Prometheus takes up to 90 s to find and scrape the nodes of a new shard.
       - alert: BatonShardDown
         expr: >-
           max by (shard) (label_replace(baton_expected_shard, "shard", "$1", "expected", "(.*)"))
           unless on (shard) baton_leader
+          and on (shard) label_replace(baton_expected_shard offset 90s, "shard", "$1", "expected", "(.*)")
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -75,6 +77,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of its core hears {{ $labels.edge }}, so its gNBs have no service. Start it, or retire it in the federation file."
+      - alert: BatonEdgeImpaired
+        expr: max by (edge) (baton_edge_impaired) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.edge }} has lost a gNB, has forgotten UEs, or has a fault of its machine. `baton status` says which."
       - alert: BatonEdgeOverloaded
         expr: max by (edge) (baton_edge_overloaded) == 1
         for: 15s

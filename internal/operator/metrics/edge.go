@@ -59,6 +59,7 @@ func (s scrape) edges(status admin.NodeStatus) {
 		members, report := s.topology.Members(id), status.Edge(id)
 		if report != nil {
 			s.gaugeBy("edge_busy_ratio", "The share of the last 10 s in which the edge had work, whether or not it had a processor.", "edge", s.topology.NodeName(id), float64(report.Load.BusyPercent)/100)
+			s.gaugeBy("edge_impaired", "1 if the edge has lost a gNB while it has UEs, has forgotten UEs, or has a fault of its machine.", "edge", s.topology.NodeName(id), float64(count(len(report.Impairments()) > 0)))
 			s.gaugeBy("edge_overloaded", "1 if the edge has been full for 10 s, or has been starved, dropping packets or refusing calls.", "edge", s.topology.NodeName(id), float64(count(report.Load.Overloaded)))
 		}
 		if len(members) < federation.MaxMembers {

@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
@@ -18,10 +20,18 @@ type EdgeReport struct {
 	Registered int            `json:"registered" doc:"UEs"`
 	Connected  int            `json:"connected" doc:"Those of them that are not idle"`
 	Sessions   int            `json:"sessions" doc:"PDU sessions"`
-	Load       EdgeLoad       `json:"load" doc:"Zero until an upgrade to level 6 is finalised"`
+	Load       EdgeLoad       `json:"load"`
 	Refusal    string         `json:"refusal,omitempty" doc:"Why it has lately refused a gNB"`
 	Members    []MemberReport `json:"members,omitempty" doc:"Of a pair, in the order of their nodes"`
 	Unmirrored string         `json:"unmirrored,omitempty" doc:"What keeps a pair from having a mirror, if the member that serves knows"`
+	EdgeLosses
+}
+
+// EdgeLosses is empty until an upgrade to level 7 is finalised.
+type EdgeLosses struct {
+	LostGNBs  []uint32 `json:"lost_gnbs,omitempty" doc:"The gNBs that have been connected, and are not now"`
+	Forgotten int      `json:"forgotten,omitempty" doc:"UEs whose sessions it has lost with its memory, and that have answered no page"`
+	Faulty    bool     `json:"faulty,omitempty" doc:"The refusal is a fault of its own machine"`
 }
 
 // EdgeLoad is how full an edge has been for the last 10 s.
@@ -78,7 +88,8 @@ func (r *EdgeReport) Code(c *wire.Codec) {
 	wire.Int(c, &r.Connected)
 	wire.Int(c, &r.Sessions)
 	c.String(&r.Refusal)
-	if c.Reading() && c.More() || len(r.Members) > 0 || r.Load != (EdgeLoad{}) { // level 6 has added these
+	hasLosses := len(r.LostGNBs) > 0 || r.Forgotten > 0 || r.Faulty
+	if c.Reading() && c.More() || len(r.Members) > 0 || r.Load != (EdgeLoad{}) || hasLosses { // level 6 has added these
 		wire.List(c, &r.Members, func(m *MemberReport, c *wire.Codec) {
 			c.String(&m.Role)
 			c.String(&m.Release.Version)
@@ -88,13 +99,18 @@ func (r *EdgeReport) Code(c *wire.Codec) {
 		wire.Int(c, &r.Load.BusyPercent)
 		c.Bool(&r.Load.Overloaded)
 	}
+	if c.Reading() && c.More() || hasLosses { // and level 7 these
+		wire.List(c, &r.LostGNBs, func(id *uint32, c *wire.Codec) { wire.Int(c, id) })
+		wire.Int(c, &r.Forgotten)
+		c.Bool(&r.Faulty)
+	}
 }
 
 // Message encodes the report for the mesh, as the nodes of a level read it.
 func (r *EdgeReport) Message(inForce level.Level) []byte {
 	told := *r
-	if inForce < level.V6 {
-		told.Load = EdgeLoad{}
+	if inForce < level.V7 {
+		told.EdgeLosses = EdgeLosses{}
 	}
 	return wire.Append([]byte{FormatEdgeReport}, &told)
 }
@@ -107,4 +123,23 @@ func (r *EdgeReport) GNBsUp() (up int) {
 		}
 	}
 	return up
+}
+
+// Impairments says, for an operator, what leaves some of the edge's UEs with no service or endangers their sessions.
+// Each continues a sentence that begins with the edge's name.
+func (r *EdgeReport) Impairments() (found []string) {
+	switch hasUEs := r.Registered+r.Forgotten > 0; {
+	case hasUEs && len(r.LostGNBs) > 0:
+		ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(r.LostGNBs), "[]"), " ", ", ")
+		found = append(found, fmt.Sprintf("has lost gNB %s, whose UEs have no service; check that gNB and its link, or take it out of the federation file", ids))
+	case hasUEs && r.GNBsUp() == 0:
+		found = append(found, "has no gNB, so its UEs have no service; check the gNBs and their links")
+	}
+	if r.Forgotten > 0 {
+		found = append(found, fmt.Sprintf("has forgotten its UEs, and %d have yet to answer a page; those cannot be reached", r.Forgotten))
+	}
+	if r.Faulty {
+		found = append(found, "has a fault: "+r.Refusal)
+	}
+	return found
 }

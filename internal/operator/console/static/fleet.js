@@ -161,14 +161,7 @@ function shardTroubles({ name, leader }) {
 // An edge reports to its core's first shard. While that has no leader, nothing is known of the edge.
 const edgeState = ({ report }, [first]) => (report ? "up" : first?.leader ? "down" : "unknown");
 
-function edgeTroubles({ name, core, state, report, members }) {
-  if (state === "down") return [{ level: "bad", text: `${core} does not hear ${name}, so its gNBs have no service` }];
-  const unmirrored = report && members?.every(({ role }) => role !== "active");
-  return [
-    report?.load.overloaded && { level: "bad", text: `${name} is overloaded, so its calls lose frames` },
-    unmirrored && { level: "warn", text: `${name} has no mirror, so its calls would end with its machine: ${report.unmirrored ?? "the first copy is under way"}` },
-  ].filter(Boolean);
-}
+const edgeTroubles = ({ troubles }) => (troubles ?? []).map(({ text, risk }) => ({ level: risk ? "warn" : "bad", text }));
 
 function linkTroubles(name, links, names) {
   const peers = (wanted) => [...new Set(links.filter(wanted).map((link) => names.get(link.core)))].join(", ");

@@ -89,6 +89,18 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="BatonDown"}', value: 1}]
 
+  - name: a shard is added and found a minute later, and another never answers
+    interval: 15s
+    input_series:
+      - {series: 'baton_expected_shard{core="g", shard="g.0", expected="found.0"}', values: _x4 1x16}
+      - {series: 'baton_leader{core="found", shard="found.0"}', values: _x9 1x11}
+      - {series: 'baton_expected_shard{core="g", shard="g.0", expected="dead.0"}', values: _x4 1x16}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BatonShardDown"}', eval_time: 2m, exp_samples: []}
+      - expr: count by (shard) (ALERTS{alertname="BatonShardDown", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="dead.0"}', value: 1}]
+
   - name: one node of an anchor is cut off, and another anchor loses one of two routes
     interval: 1m
     input_series:
@@ -102,11 +114,13 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{shard="b.0"}', value: 1}]
 
-  - name: edges that are starved, full, or in a storm
+  - name: edges that are starved, full, impaired, or in a storm
     interval: 10s
     input_series:
       - {series: 'baton_edge_overloaded{node="p.0.0", edge="starved.0.0"}', values: 0x23 1x12}
       - {series: 'baton_edge_overloaded{node="p.0.0", edge="stalled.0.0"}', values: 0x35 1}
+      - {series: 'baton_edge_impaired{node="p.0.0", edge="lost.0.0"}', values: 0x23 1x12}
+      - {series: 'baton_edge_impaired{node="p.0.0", edge="blinks.0.0"}', values: 0x35 1}
       - {series: 'baton_edge_busy_ratio{node="p.0.0", edge="full.0.0"}', values: 0.8x36}
       - {series: 'baton_edge_busy_ratio{node="p.0.0", edge="storm.0.0"}', values: 0.4x30 0.9x5}
     promql_expr_test:
@@ -114,6 +128,7 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="BatonEdgeOverloaded", edge="starved.0.0"}', value: 1}
+          - {labels: '{alertname="BatonEdgeImpaired", edge="lost.0.0"}', value: 1}
           - {labels: '{alertname="BatonEdgeFull", edge="full.0.0"}', value: 1}
 
   - name: pairs that have lost their mirror, that restart it, and that are down
