@@ -139,6 +139,19 @@ func TestAPairIsRestartedInFrontOfAnotherCore(t *testing.T) {
 	s.shows(`edge-1.0.0 +plane-2 +up`)
 }
 
+// Bug 4041. The members are restarted in the order that is chosen while they are still paired.
+func TestAPairsMirrorMayBeRestartedFirstInFrontOfAnotherCore(t *testing.T) {
+	t.Parallel()
+	s := startWithEdgesOf(newSite(t), 1, 1, "--mirror")
+	active, mirror := s.paired()
+	edge := s.topology().Edges()[0].Core() - 1
+	s.ok("apply", s.wish(func(f *federation.File) { f.Cores[edge].Edge.Core = "plane-2" }))
+	s.ok("restart", mirror)
+	s.ok("restart", active)
+	s.paired()
+	s.shows(`edge-1.0.0 +plane-2 +up`)
+}
+
 func TestAnEdgeIsGivenAMirrorAndLosesIt(t *testing.T) {
 	t.Parallel()
 	s := startWithEdges(newSite(t))

@@ -34,6 +34,7 @@ type figures struct {
 type Health struct {
 	last           atomic.Pointer[reading]  // nil while it does not serve
 	standing       atomic.Pointer[standing] // nil unless it is in a pair
+	core           atomic.Value             // a string
 	movesCalls     atomic.Bool
 	catchesUpUntil atomic.Int64 // a mono.Time
 	mirrored       atomic.Int64 // bytes of records, while it does not serve
@@ -112,6 +113,12 @@ func (h *Health) Role() string {
 		return s.role.String()
 	}
 	return pair.Alone.String()
+}
+
+// Core returns the name of the core that the process began in front of, which it keeps, or nothing while it starts.
+func (h *Health) Core() string {
+	name, _ := h.core.Load().(string)
+	return name
 }
 
 // Report returns the edge's gNBs and UEs.

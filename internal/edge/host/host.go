@@ -103,6 +103,7 @@ func (e Edge) run(ctx context.Context, reopen func()) (next Edge, err error) {
 	}
 	p := &process{Edge: e, self: e.Credentials.Node, lab: cmp.Or[Lab](e.Lab, noLab{}), parting: addresses.Parting{Awaited: true}, leavesRecords: true, leavesSent: true}
 	p.latest.Store(e.Topology)
+	e.Health.core.Store(e.Topology.EdgeOf(p.self).Core)
 	if err := p.openAddresses(reopen); err != nil {
 		return e, err
 	}

@@ -112,25 +112,34 @@ func (m *Machine) roleOf(ctx context.Context, id session.NodeID) string {
 }
 
 // MirrorsFirst puts the members that serve a pair after all others, so that each pair changes hands once.
-// One that cannot pair with a member that is there goes first: after a change of core, only its own restart lets it.
 func (m *Machine) MirrorsFirst(ctx context.Context, nodes []session.NodeID) []session.NodeID {
-	var unpaired, others, serving []session.NodeID
+	var others, serving []session.NodeID
 	for _, id := range nodes {
-		partner := m.Topology.Partner(id)
-		copies := func() bool { return slices.Contains(nodes, partner) && m.roleOf(ctx, partner) == peer.RoleCopying }
-		if partner != 0 && copies() {
-			m.awaitMirror(ctx, id)
-		}
-		switch {
-		case partner == 0 || !slices.Contains([]string{peer.RoleActive, peer.RoleAlone}, m.roleOf(ctx, id)):
-			others = append(others, id)
-		case copies():
-			unpaired = append(unpaired, id)
-		default:
+		if m.Topology.Partner(id) != 0 && slices.Contains([]string{peer.RoleActive, peer.RoleAlone}, m.roleOf(ctx, id)) {
 			serving = append(serving, id)
+		} else {
+			others = append(others, id)
 		}
 	}
-	return slices.Concat(unpaired, others, serving)
+	return slices.Concat(others, serving)
+}
+
+// hasFormerCore reports whether a member runs in front of a core that the file no longer gives it. It can pair only once it is restarted.
+func (m *Machine) hasFormerCore(ctx context.Context, id session.NodeID) bool {
+	if !m.Topology.IsMember(id) || !m.Has(id) {
+		return false
+	}
+	core, _ := m.askEdge(ctx, id, "/core")
+	return core != "" && core != m.Topology.EdgeOf(m.Topology.Identity(id)).Core
+}
+
+// edgeReady is nil if an edge is ready, or is a mirror that only its partner's restart can make so.
+func (m *Machine) edgeReady(ctx context.Context, id session.NodeID) error {
+	_, err := m.askEdge(ctx, id, "/readyz")
+	if partner := m.Topology.Partner(id); err != nil && partner != 0 && m.roleOf(ctx, id) == peer.RoleCopying && m.hasFormerCore(ctx, partner) {
+		return nil
+	}
+	return err
 }
 
 // mirrorPatience is how long a mirror that has just started takes to copy a full edge.
@@ -139,7 +148,7 @@ const mirrorPatience = 5 * time.Second
 // awaitMirror precedes the restart of a member. One that still has no mirror is restarted in place, as an edge of one node is.
 func (m *Machine) awaitMirror(ctx context.Context, id session.NodeID) {
 	for giveUp := time.Now().Add(mirrorPatience); m.Topology.Partner(id) != 0 && m.roleOf(ctx, id) == peer.RoleAlone; {
-		if time.Now().After(giveUp) || pause(ctx, pollEvery) != nil {
+		if time.Now().After(giveUp) || m.hasFormerCore(ctx, id) || pause(ctx, pollEvery) != nil {
 			return
 		}
 	}

@@ -187,8 +187,7 @@ func (m *Machine) startable(nodes []session.NodeID) (stopped []session.NodeID, e
 
 func (m *Machine) ready(ctx context.Context, id session.NodeID) error {
 	if m.isEdge(id) {
-		_, err := m.askEdge(ctx, id, "/readyz")
-		return err
+		return m.edgeReady(ctx, id)
 	}
 	if m.Topology.Node(id).API == "" {
 		return nil

@@ -17,12 +17,14 @@ type Edge interface {
 	Gateway
 	Report() peer.EdgeReport
 	Role() string
+	Core() string
 }
 
-// EdgeHandler serves an edge's /healthz, /readyz, /role and /metrics.
+// EdgeHandler serves an edge's /healthz, /readyz, /role, /core and /metrics.
 func EdgeHandler(t *federation.Topology, node session.NodeID, e Edge) http.Handler {
 	mux := probedHandler(e.Ready, edgeCollector{t, node, e})
 	mux.HandleFunc("GET /role", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, e.Role()) })
+	mux.HandleFunc("GET /core", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, e.Core()) })
 	return mux
 }
 
