@@ -101,6 +101,7 @@ type Member struct {
 	silent    time.Duration // for how long it has run without hearing what it needs of the other
 	began     mono.Time     // see beginningOf
 	dismissed bool
+	leaves    bool
 	claims    bool
 	stuck     time.Duration // for how long the witnesses have answered that claim, and it has led nowhere
 	lost      bool          // they have refused it, while it serves: see lose
@@ -331,6 +332,9 @@ func (m *Member) speak() (next mono.Time) {
 		if s.pairing == 0 {
 			s.deposed = m.deposed
 		}
+		if m.leaves { // so that no new pairing is made with it, which it could not release
+			s.hears = 0
+		}
 		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
 		if m.mirror.missedAt != 0 { // the link between them may be losing most beats
 			return m.link.beat(m.now, m.topology, &s, probeEvery)
@@ -444,7 +448,7 @@ func (m *Member) stepDown(why string) {
 // Leave is for a member that does not serve, and is about to exit. If the other is there, that need not wait for it.
 // It reports whether its records are still of any use. Flush must follow.
 func (m *Member) Leave() (keepsRecords bool) {
-	if m.role() == Mirror && !m.claims && m.silent < activePatience {
+	if m.leaves = true; m.role() == Mirror && !m.claims && m.silent < activePatience {
 		m.release()
 	}
 	return m.seat.serves || m.seat.terms.id != 0

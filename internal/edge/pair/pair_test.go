@@ -187,6 +187,19 @@ func TestAMemberWithNoRecordsWaitsForOneThatHasStalled(t *testing.T) {
 	}
 }
 
+// Bug 4041. The witnesses go when the file gives the edge another core.
+func TestAMirrorThatIsStoppedJustAfterItsWitnessesHaveGoneStopsNoEdge(t *testing.T) {
+	y := settledToy(t, 5)
+	_, mirror := y.awaitPair(ms)
+	for i := range pairtest.Witnesses {
+		y.CutWitness(i, time.Hour)
+	}
+	y.run(100 * ms)
+	mirror.Stop(50 * ms)
+	y.run(time.Second)
+	y.requireUnharmed(10 * ms)
+}
+
 // Bug 4132.
 func TestAMemberKeepsItsRecordsIfItsMirrorDiesAsEveryWitnessRestarts(t *testing.T) {
 	y := settledToy(t, 5)

@@ -116,7 +116,7 @@ func (c *contest) strike(d time.Duration) {
 		}
 		c.claimed[m] = false
 	case 2, 3:
-		if m.Kill(d); hasEdge {
+		if []func(time.Duration){m.Kill, m.Stop}[c.random.IntN(2)](d); hasEdge {
 			c.single.start()
 		}
 	case 4, 5:

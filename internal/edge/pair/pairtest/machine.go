@@ -152,6 +152,18 @@ func (m *Machine) Kill(startAfter time.Duration) {
 	m.pair.world.After(startAfter, m.Start)
 }
 
+// Stop ends a member that stands by as a signal does, and starts another after a while. It kills any other.
+func (m *Machine) Stop(startAfter time.Duration) {
+	if m.process == nil || m.pauses > 0 || m.member.Served() {
+		m.Kill(startAfter)
+		return
+	}
+	m.pair.log("%v is told to stop", m)
+	m.member.Leave()
+	m.member.Flush(m.Now())
+	m.Kill(startAfter)
+}
+
 // Die is Kill with the machine's memory.
 func (m *Machine) Die(startAfter time.Duration) {
 	m.Kill(startAfter)
