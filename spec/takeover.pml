@@ -18,7 +18,7 @@ bit one_sealer, keeps_association, never_overbills, one_copy, little_unbilled, o
 #define R_WITNESS_LIFE  4 /* breaks one_successor: a witness that has restarted decides no pairing of its earlier life */
 #define R_DOUBT         5 /* breaks never_overbills: a successor takes the last turn's packets off the bill, unless it was told that they went */
 #define R_ONCE          6 /* breaks one_copy: and it does not send them */
-#define R_RELEASE       7 /* breaks one_successor: only a mirror that has a pairing can release it. An empty one may have won it before. */
+#define R_RELEASE       7 /* breaks keeps_association: a mirror releases only a pairing that it has, or that was made since it heard the other serve alone. An empty one may have won it before. */
 #define R_RELEASED      8 /* breaks one_successor: a mirror that has released a pairing ignores a verdict on it */
 #define R_MIRROR_LIFE   9 /* breaks one_successor: a stream names the mirror's life, so one that has lost its memory takes no old frame */
 #define R_RESUME       10 /* breaks one_successor: a process that restarts from its memory is still in its pairing */
@@ -28,6 +28,7 @@ bit one_sealer, keeps_association, never_overbills, one_copy, little_unbilled, o
 #define R_WHOLE_TURN   14 /* breaks never_overbills: a process that is killed in mid-turn leaves the turn before */
 #define R_FRESH        15 /* breaks none_late: a member sends only on a fresh answer, and its mirror claims only when that is stale */
 #define R_LOSER        16 /* breaks records_last: a member that loses its claim keeps its records, since the winner may release the pairing */
+#define R_UNSEEN       17 /* breaks one_successor: a mirror that has released a pairing before it had it does not take it when it comes */
 
 #ifndef TURNS
 #define TURNS 2
@@ -57,6 +58,7 @@ byte life[2];
 byte pairing[2]; /* that it may claim */
 byte entered[2]; /* the latest that a mirror's stream has had */
 byte claimed[2];
+bit sawAlone[2]; /* the other member, since this one last served or lost its memory */
 byte held[2];    /* the turn whose output waits */
 bit waiting[2];  /* for the mirror's answer */
 bit fresh[2];    /* that answer is less than the mirror's patience old */
@@ -93,7 +95,7 @@ inline deliver(t) {
 /* A member that has lost a claim, or its machine, comes back as an empty mirror. */
 inline clear() {
 	role[m] = MIRROR; life[m]++; wipe(state[m]);
-	pairing[m] = 0; entered[m] = 0; claimed[m] = 0; held[m] = 0; waiting[m] = 0; fresh[m] = 0; leave[m] = 0
+	pairing[m] = 0; entered[m] = 0; claimed[m] = 0; held[m] = 0; waiting[m] = 0; fresh[m] = 0; leave[m] = 0; sawAlone[m] = 0
 }
 
 inline post() {
@@ -117,7 +119,7 @@ inline goOnAlone() {
 	promise(one_successor, role[OTHER] != ALONE);
 	promise(keeps_association, state[m].turn >= sacked);
 	when(role[m] == MIRROR, succeed());
-	role[m] = ALONE; pairing[m] = 0; claimed[m] = 0; waiting[m] = 0; fresh[m] = 0
+	role[m] = ALONE; pairing[m] = 0; claimed[m] = 0; waiting[m] = 0; fresh[m] = 0; sawAlone[m] = 0
 }
 
 /* A mirror goes on answering while its claim waits. So a false alarm beside a dead witness stops nothing. */
@@ -174,7 +176,11 @@ proctype member(byte m) {
 		role[m] = ACTIVE; pairing[m] = pairings; post()
 	}
 	:: d_step { role[m] == MIRROR && pairing[m] != 0 -> released[OTHER] = pairing[m]; pairing[m] = 0 }
-	:: d_step { !KEPT(R_RELEASE) && role[m] == MIRROR && entered[m] == 0 && role[OTHER] == ACTIVE -> released[OTHER] = pairing[OTHER] }
+	:: d_step { role[m] == MIRROR && role[OTHER] == ALONE && !sawAlone[m] -> sawAlone[m] = 1 }
+	:: d_step {
+		role[m] == MIRROR && pairing[m] == 0 && role[OTHER] == ACTIVE && (sawAlone[m] || !KEPT(R_RELEASE)) ->
+		released[OTHER] = pairing[OTHER]; when(KEPT(R_UNSEEN), entered[m] = pairing[OTHER])
+	}
 	:: d_step { role[m] == ACTIVE && released[m] == pairing[m] -> goOnAlone() }
 
 	/* Suspicion. A claim goes to the witness, whose verdict may be late too. */

@@ -77,6 +77,7 @@ type process struct {
 	// What it leaves. A process that fails to start leaves all as it was.
 	parting                   addresses.Parting
 	leavesRecords, leavesSent bool
+	leavesSeat                bool // it has no keys, and the other member may yet need its word
 }
 
 // Run serves the edge's gNBs until ctx ends, or stands by to. Then it yields to its mirror. If it has none, it hands in its last
@@ -131,7 +132,7 @@ func (e Edge) run(ctx context.Context, reopen func()) (next Edge, err error) {
 
 	if e.Topology.Replicas(p.self.Shard()) == federation.MaxMembers { // a retired member may return
 		err = p.runPaired(ctx)
-		p.State = *p.files.State()
+		p.State, p.leavesSeat = *p.files.State(), !errors.Is(context.Cause(ctx), ErrForGood)
 		return p.Edge, err
 	}
 	store := records.Open(p.recordMemory, p.laneMemories...)
@@ -220,7 +221,8 @@ func (p *process) openMemories() (closeAll func() error) {
 	}
 	return func() (err error) {
 		for i, file := range files {
-			err = errors.Join(err, file.Close(!p.keepsUEs || !p.leavesRecords || i == 2 && !p.leavesSent))
+			isOfUse := p.leavesRecords && (i != 2 || p.leavesSent) || i == 1 && p.leavesSeat
+			err = errors.Join(err, file.Close(!p.keepsUEs || !isOfUse))
 		}
 		return err
 	}

@@ -40,9 +40,10 @@ type active struct {
 	stream  *stream // or nil
 	streams uint64
 
-	gate        []gated // the turns that have not left, in order
-	posted      uint64  // the latest turn
-	postedAt    mono.Time
+	gate        []gated       // the turns that have not left, in order
+	posted      uint64        // the latest turn
+	idle        time.Duration // for how long the Member has run since then
+	hung        bool          // its loop is given up, for the rest of this pairing
 	left        uint64
 	leaving     progress
 	freshUntil  mono.Time
@@ -113,7 +114,7 @@ func (m *Member) Post(now mono.Time, f *Frame) {
 		}
 		s.begun, s.whole, g.stream, g.end = true, f.whole, s, s.end()
 	}
-	a.gate, a.posted, a.postedAt = append(a.gate, g), f.turn, now
+	a.gate, a.posted, a.idle = append(a.gate, g), f.turn, 0
 }
 
 // MayLeave returns the last turn whose output may be sent now.
@@ -190,7 +191,7 @@ func (m *Member) Yield() {
 
 func (m *Member) yields() bool {
 	a := &m.active
-	return m.role() == Active && ((a.yielding || a.stopped) && len(a.gate) == 0 || m.now.Sub(a.postedAt) > hungAfter && m.now < a.freshUntil)
+	return m.role() == Active && ((a.yielding || a.stopped) && len(a.gate) == 0 || a.hung)
 }
 
 func (m *Member) hearAsActive(p *status) {
@@ -213,7 +214,7 @@ func (m *Member) hearAsActive(p *status) {
 		}
 	}
 	m.silent = min(m.silent, waited)
-	if !p.claims {
+	if !p.claims && !a.hung {
 		a.freshUntil = p.echo.Add(freshFor)
 	}
 }
@@ -222,6 +223,9 @@ func (m *Member) watchMirror() (next mono.Time) {
 	a, p := &m.active, &m.link.partner
 	if a.stream == nil {
 		m.claim()
+	}
+	if a.idle > hungAfter && m.now < a.freshUntil {
+		a.hung, a.freshUntil = true, 0
 	}
 	if a.yieldedAt == 0 && m.yields() {
 		a.yieldedAt = m.now

@@ -13,7 +13,7 @@ import (
 //
 //	no carrier   the active member yields at once, and a mirror takes nothing from one that only stalls
 //	loss         the mirror takes the active member for silent, since that may not hear it
-//	stolen time  the active member yields after a while, and after longer each time
+//	stolen time  the active member yields after a while, and after longer each time.
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other. It yields once that has lasted slowFor.
 	// If its own work is the cause, the other will be as slow. So the next wait is slowFactor times as long, until slowForgotten has passed.

@@ -131,7 +131,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
-	m.active.postedAt, m.active.notSlowAt, m.began, m.address = now, now, beginningOf(cfg.Records), cfg.Topology.Node(cfg.Self).Reached()
+	m.active.notSlowAt, m.began, m.address = now, beginningOf(cfg.Records), cfg.Topology.Node(cfg.Self).Reached()
 	if last := cfg.Last; last != nil {
 		m.machine, m.address, m.deposed, m.awaited = last.machine, last.address, last.lastWord(), last.awaited
 	}
@@ -238,7 +238,7 @@ func (m *Member) advance(now mono.Time) {
 		copy(m.machine.stalls[:], m.machine.stalls[1:])
 		m.machine.stalls[stallsKept-1] = now
 	}
-	m.now, m.silent = now, m.silent+ran
+	m.now, m.silent, m.active.idle = now, m.silent+ran, m.active.idle+ran
 	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
 		m.stuck += ran
 	}
@@ -418,7 +418,7 @@ func (m *Member) goOnAlone() {
 		m.active.notSlowAt = m.now
 	}
 	m.seat.serves, m.resuming, m.mirror, m.awaited = true, false, mirror{}, 0
-	m.active.wantsOut, m.active.givesWay, m.active.stopped, m.active.postedAt = false, "", false, m.now
+	m.active.wantsOut, m.active.givesWay, m.active.stopped, m.active.hung, m.active.idle = false, "", false, false, 0
 	m.leavePairing()
 }
 

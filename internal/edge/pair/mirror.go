@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
+	"baton/internal/model/level"
 )
 
 // clockSpan is how long a reading of the other's clock is used. Two oscillators part by under a tenth of a millisecond in it.
@@ -47,6 +48,13 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 		case p.pairing == id:
 			m.silent = 0
 		}
+	} else if m.seat.sawAlone && p.wantsOut && p.pairing != m.seat.released { // it has missed that pairing
+		m.seat.released = p.pairing
+		m.leavePairing()
+	}
+	if p.role == Alone && !m.seat.sawAlone && m.topology.AtLevel(level.V7) {
+		m.seat.sawAlone = true
+		m.seat.save()
 	}
 	r := &m.mirror
 	if !p.role.Serves() || p.stream == 0 || p.format != records.Format {
@@ -128,7 +136,7 @@ func (m *Member) apply(p *status, kind byte, item []byte) bool {
 		if wire.Decode(item, &t) != nil {
 			return false
 		}
-		if t.id == p.pairing { // or else it is over already
+		if t.id == p.pairing && t.id != m.seat.released { // or else it is over already
 			m.store.SetClock(r.clock + records.Clock(r.lead))
 			m.seat.terms, m.seat.tenure, m.claims, m.silent = t, p.tenure, false, 0
 			m.seat.save()

@@ -200,6 +200,51 @@ func TestAMirrorThatIsStoppedJustAfterItsWitnessesHaveGoneStopsNoEdge(t *testing
 	y.requireUnharmed(10 * ms)
 }
 
+// Bug 4133.
+func TestAMemberThatWakesFromALongPauseDoesNotTakeItsLoopForHung(t *testing.T) {
+	y := newToyOf(t, 5, 20*ms, 50)
+	active, mirror := y.awaitPair(time.Second)
+	mirror.Pause(100 * ms)
+	y.run(110 * ms)
+	active.Pause(4 * time.Second)
+	if y.run(5 * time.Second); y.lineages[0].successors != 0 {
+		t.Error("it has been taken over")
+	}
+}
+
+func TestAMemberWhoseLoopHangsShutsItsGateAndYields(t *testing.T) {
+	y := settledToy(t, 5)
+	active, mirror := y.awaitPair(ms)
+	hung := y.loops[active]
+	for hung.hangs = true; !mirror.Member().Claims(); y.run(50 * time.Microsecond) {
+		if y.now.Sub(y.sentAt) > 4*time.Second {
+			t.Fatal("its mirror does not claim")
+		}
+	}
+	if hung.runs {
+		t.Error("its loop may take a turn")
+	}
+	y.run(100 * ms)
+	y.requireUnharmed(3100 * ms)
+}
+
+// Bug 4134.
+func TestAMirrorReleasesAPairingThatItNeverHad(t *testing.T) {
+	y := settledToy(t, 5)
+	active, mirror := y.awaitPair(ms)
+	mirror.Pause(40 * ms)
+	y.run(50 * ms)
+	for id, _ := active.Member().Pairing(); id == 0; id, _ = active.Member().Pairing() {
+		y.run(20 * time.Microsecond)
+	}
+	mirror.Kill(50 * ms)
+	for i := range pairtest.Witnesses {
+		y.RebootWitness(i)
+	}
+	y.run(time.Second)
+	y.requireUnharmed(60 * ms)
+}
+
 // Bug 4132.
 func TestAMemberKeepsItsRecordsIfItsMirrorDiesAsEveryWitnessRestarts(t *testing.T) {
 	y := settledToy(t, 5)

@@ -39,7 +39,13 @@ type seat struct {
 	terms    terms
 	released witness.PairingID // the last pairing that it has given up as a mirror
 	tenure   witness.Tenure    // its own, or that of the member that it mirrors
+
+	// sawAlone says that it has not served since it heard the other serve alone. So it has won no pairing that the other has now.
+	// From level 7, in a record of its own.
+	sawAlone bool
 }
+
+const sawAloneID = 1
 
 func (s *seat) Code(c *wire.Codec) {
 	c.Bool(&s.serves)
@@ -57,7 +63,7 @@ func Open(seatMemory, recordMemory records.Memory, lanes ...records.Memory) *rec
 	return records.Open(recordMemory, lanes...)
 }
 
-// open takes the last process's seat, unless the records that it speaks of have been wiped. A release holds even then.
+// open takes the last process's seat, unless the records that it speaks of have been wiped. What it knows of the other's pairings holds even then.
 func (s *seat) open(m records.Memory, store *records.Store) {
 	kept := records.Open(m)
 	if wire.Decode(kept.Get(records.Origin, 0), s) != nil {
@@ -65,12 +71,17 @@ func (s *seat) open(m records.Memory, store *records.Store) {
 	} else if store.Get(records.Origin, 0) == nil {
 		*s = seat{released: s.released}
 	}
-	s.memory = kept
+	s.memory, s.sawAlone = kept, !s.serves && kept.Get(records.Origin, sawAloneID) != nil
 	s.save()
 }
 
 func (s *seat) save() {
 	s.memory.Put(records.Origin, 0, wire.Append(nil, s))
+	if s.sawAlone = s.sawAlone && !s.serves; s.sawAlone {
+		s.memory.Put(records.Origin, sawAloneID, nil)
+	} else {
+		s.memory.Delete(records.Origin, sawAloneID)
+	}
 	s.memory.Commit()
 }
 

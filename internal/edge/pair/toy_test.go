@@ -54,7 +54,7 @@ type lineage struct {
 type loop struct {
 	*pairtest.Machine
 	state
-	runs bool
+	runs, hangs bool
 }
 
 type state struct {
@@ -75,7 +75,7 @@ func newToyOf(t *testing.T, seed uint64, turnEvery time.Duration, firstChanges i
 	var turns func()
 	turns = func() {
 		for _, m := range y.Machines {
-			if l := y.loops[m]; l != nil && l.runs {
+			if l := y.loops[m]; l != nil && l.runs && !l.hangs {
 				y.turn(l)
 			}
 		}
