@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/fair"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
@@ -29,7 +30,7 @@ const (
 
 // reveals is the attaches whose SUCI is yet to be decrypted, and the resumptions that wait for proveEnded.
 type reveals struct {
-	waiting  fairQueue
+	waiting  fair.Queue[*peer.Relay]
 	left     int // how many more may be revealed before refillAt
 	refillAt mono.Time
 	profileB *ecdh.PrivateKey // nil until it is needed
@@ -135,23 +136,30 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	return nil
 }
 
+// relayTo sends a clear message to a home. Anybody can send those, so they take only the room that the link has to spare.
+// A Resume does not wait for that, since its call is silent until it is answered.
 func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
 	attach, isAttach := r.Message.(*radio.Attach)
+	_, resumes := r.Message.(*radio.Resume)
+	isHere, replica := home == s.cfg.Self.Shard(), s.post.leaders[home]
+	if isAttach { // any node of the home can reveal the SUCI, so they share the work
+		replica = int(attach.Transaction >> 8 % uint64(s.cfg.Topology.Replicas(home)))
+	}
 	switch {
-	case !isAttach:
-		s.post.ToLeader(home, r)
-	case home == s.cfg.Self.Shard():
+	case isAttach && isHere:
 		s.queueReveal(r)
-	default: // any node of the home can reveal the SUCI, so they share the work
-		replica := attach.Transaction >> 8 % uint64(s.cfg.Topology.Replicas(home))
-		s.post.put(destination{node: home.Node(int(replica)), anyReplica: true}, r)
+	case resumes || isHere:
+		s.post.ToLeader(home, r)
+	default:
+		s.cfg.Network.InTurn(home, replica, r.Radio, messages.Append([]byte{formatShard}, r))
 	}
 }
 
 func (s *Shard) refuse(r *peer.Relay, cause session.Cause) { s.post.ToNode(r.Node, r.Refuse(cause)) }
 
 func (s *Shard) queueReveal(r *peer.Relay) {
-	if !s.reveals.waiting.add(r, sendersOf(r), maxReveals) {
+	from := r.Radio.AddrPort()
+	if !s.reveals.waiting.Add(r, []uint64{uint64(r.Node), uint64(session.AddressOf(from.Addr())), uint64(from.Port())}, maxReveals) {
 		s.shed++
 		s.refuse(r, session.CauseHomeBusy)
 	}
@@ -163,8 +171,8 @@ func (s *Shard) reveal() mono.Time {
 	if s.now >= rs.refillAt {
 		rs.left, rs.refillAt = revealsPerTurn, s.now.Add(revealEvery)
 	}
-	for ; rs.left > 0 && rs.waiting.length > 0; rs.left-- {
-		r := rs.waiting.next()
+	for ; rs.left > 0 && rs.waiting.Len() > 0; rs.left-- {
+		r := rs.waiting.Next()
 		attach, isAttach := r.Message.(*radio.Attach)
 		if !isAttach {
 			s.proveEnded(r, r.Message.(*radio.Resume))
@@ -183,7 +191,7 @@ func (s *Shard) reveal() mono.Time {
 			s.search(m)
 		}
 	}
-	if rs.waiting.length > 0 {
+	if rs.waiting.Len() > 0 {
 		return rs.refillAt
 	}
 	return mono.Never

@@ -91,12 +91,12 @@ func TestAFloodOfAttachesIsPacedAndKeepsNobodyOut(t *testing.T) {
 			node, from := flooder(i)
 			home.queueReveal(&peer.Relay{Node: node, Radio: from, Message: &radio.Attach{}})
 		}
-		waiting := home.reveals.waiting.length
+		waiting := home.reveals.waiting.Len()
 		for range 10 {
 			home.turn(nil)
 		}
-		if waiting > maxReveals || waiting-home.reveals.waiting.length > revealsPerTurn {
-			t.Errorf("%s: of %d that waited, %d are left in the same instant", name, waiting, home.reveals.waiting.length)
+		if waiting > maxReveals || waiting-home.reveals.waiting.Len() > revealsPerTurn {
+			t.Errorf("%s: of %d that waited, %d are left in the same instant", name, waiting, home.reveals.waiting.Len())
 		}
 		told := plane.hear(peer.Relay{Radio: phone, Message: w.attachOf(imsi, 0)}, 100*time.Millisecond)
 		if !isChallenge(told) {

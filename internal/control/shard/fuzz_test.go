@@ -27,17 +27,18 @@ var small = federationtest.Small()
 // void is an Edge and a Network that lead nowhere.
 type void struct{}
 
-func (void) Hold(*serving.Held)                           {}
-func (void) Drop(session.ID)                              {}
-func (void) Tell(session.ID, wire.Coder)                  {}
-func (void) Routed(anchor.Route)                          {}
-func (void) Closed(session.ID, session.Address)           {}
-func (void) Answer(session.Endpoint, wire.Coder)          {}
-func (void) SetLease(session.ShardID, mono.Time)          {}
-func (void) SetForwardUntil(mono.Time)                    {}
-func (void) ToNode(session.NodeID, bool, []byte)          {}
-func (void) InPassing(session.NodeID, bool, bool, []byte) {}
-func (void) ToShard(session.ShardID, int, bool, []byte)   {}
+func (void) Hold(*serving.Held)                                    {}
+func (void) Drop(session.ID)                                       {}
+func (void) Tell(session.ID, wire.Coder)                           {}
+func (void) Routed(anchor.Route)                                   {}
+func (void) Closed(session.ID, session.Address)                    {}
+func (void) Answer(session.Endpoint, wire.Coder)                   {}
+func (void) SetLease(session.ShardID, mono.Time)                   {}
+func (void) SetForwardUntil(mono.Time)                             {}
+func (void) ToNode(session.NodeID, bool, []byte)                   {}
+func (void) InTurn(session.ShardID, int, session.Endpoint, []byte) {}
+func (void) InPassing(session.NodeID, bool, bool, []byte)          {}
+func (void) ToShard(session.ShardID, int, bool, []byte)            {}
 
 // lone is the only replica of a shard, and so its leader.
 type lone struct {

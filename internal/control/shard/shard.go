@@ -47,6 +47,8 @@ type Network interface {
 	ToShard(to session.ShardID, preferred int, bulk bool, msg []byte)
 	// InPassing is ToShard or ToNode, and keeps no link ready for what may follow.
 	InPassing(to session.NodeID, anyReplica, bulk bool, msg []byte)
+	// InTurn is ToShard for what has come from the radio unauthenticated. It waits for room on the link, which its senders share evenly.
+	InTurn(to session.ShardID, preferred int, from session.Endpoint, msg []byte)
 }
 
 // Config places a Shard.

@@ -104,6 +104,10 @@ func (m *member) ToNode(to session.NodeID, _ bool, msg []byte) {
 
 func (m *member) InPassing(to session.NodeID, _, bulk bool, msg []byte) { m.ToNode(to, bulk, msg) }
 
+func (m *member) InTurn(to session.ShardID, preferred int, _ session.Endpoint, msg []byte) {
+	m.ToShard(to, preferred, false, msg)
+}
+
 // ToShard passes over the replicas that it has no way to, as the mesh does.
 func (m *member) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte) {
 	replicas := m.w.topology.Replicas(to)

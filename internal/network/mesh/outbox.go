@@ -143,6 +143,17 @@ func (m *Mesh) Backlog(to session.NodeID, lane Lane) int {
 	return 0
 }
 
+// HasRoom reports whether the way to a node has room to spare for an urgent message: so much that it would make no queue. Urgent itself goes
+// far beyond that. A caller that is told no must have a message waiting, since the mesh then looks for more room.
+func (m *Mesh) HasRoom(now mono.Time, to session.NodeID) bool {
+	p := m.peer(to)
+	if p == nil || p.streams == nil || p.streams.out[Urgent].bytes < min(p.streams.allowed(), p.streams.spare.window) {
+		return true
+	}
+	p.streams.limitedAt, p.streams.spare.limitedAt = now, now
+	return false
+}
+
 // Unsent returns how many messages on that lane wait for their turn. Unlike Backlog, it does not grow with the round trip.
 func (m *Mesh) Unsent(to session.NodeID, lane Lane) int {
 	if p := m.peer(to); p != nil && p.streams != nil && lane < lanes {

@@ -72,6 +72,25 @@ type pacer struct {
 	cuts      int           // of the least window, with no relief between
 
 	random, crowded losses // without and with a faint queue
+
+	spare spare
+}
+
+// spare is a second window, for messages that anybody can cause: see Mesh.HasRoom. The first begins large, and takes a second to shrink
+// to a thin link. That is long enough for calls to be ended, so this one begins small.
+type spare struct {
+	window           int
+	limitedAt, cutAt mono.Time
+}
+
+func (s *spare) adjust(now mono.Time, step, round time.Duration, queues bool, most int) {
+	switch {
+	case now.Sub(s.limitedAt) > round+step, now.Sub(s.cutAt) < round:
+	case queues:
+		s.window, s.cutAt = max(s.window/2, thinWindow), now
+	default:
+		s.window = min(s.window+int(int64(s.window)*int64(min(step, round))/int64(4*round)), most)
+	}
 }
 
 type losses struct{ lost, all int }
@@ -83,7 +102,7 @@ func newPacer(near bool) pacer {
 	}
 	return pacer{
 		window: max(firstWindow, floor), floor: floor, base: unmeasured, nextBase: unmeasured, least: unmeasured, wayOut: unmeasured, nextWayOut: unmeasured,
-		cutAt: neverCut, random: losses{1, 32},
+		cutAt: neverCut, random: losses{1, 32}, spare: spare{window: floor / 2},
 	}
 }
 
@@ -152,6 +171,7 @@ func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
 func (p *pacer) adjust(now mono.Time, step time.Duration) {
 	before, target, round := p.queued, max(queueTarget, p.base/16), max(p.least, minStep)
 	p.queued = p.least - p.base
+	p.spare.adjust(now, step, round, min(before, p.queued) > target && p.floor != nearWindow, max(p.allowed(), minWindow))
 	switch {
 	case now.Sub(p.cutAt) < 2*round: // the last cut has yet to show
 		p.crowded = losses{}

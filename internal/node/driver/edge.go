@@ -100,6 +100,10 @@ func (e *edge) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte)
 	e.letters = append(e.letters, letter{shard: to, preferred: preferred, lane: lane(bulk), message: msg})
 }
 
+func (e *edge) InTurn(to session.ShardID, preferred int, from session.Endpoint, msg []byte) {
+	e.letters = append(e.letters, letter{shard: to, preferred: preferred, inTurn: true, from: from, message: msg})
+}
+
 func (e *edge) InPassing(to session.NodeID, anyReplica, bulk bool, msg []byte) {
 	if anyReplica {
 		e.ToShard(to.Shard(), to.Replica(), bulk, msg)

@@ -42,6 +42,8 @@ type letter struct {
 	preferred int
 	lane      mesh.Lane
 	inPassing bool // see mesh.SendInPassing
+	inTurn    bool // see relays
+	from      session.Endpoint
 	message   []byte
 }
 
@@ -62,6 +64,7 @@ type PacketLoop struct {
 
 	orders  backlog[*orders]
 	letters backlog[letter]
+	relays  relays
 
 	unanswered map[session.NodeID]bool // the siblings that have yet to tell of their fences
 
@@ -184,7 +187,7 @@ func (l *PacketLoop) advance() {
 func (l *PacketLoop) flush() mono.Time {
 	l.mesh.SetLevel(uint8(l.governor.Level()))
 	l.mesh.SetReady(l.path.Forwarding())
-	next := min(l.path.Flush(), l.mesh.Flush(l.now))
+	next := min(l.sendRelays(), l.path.Flush(), l.mesh.Flush(l.now))
 	if l.clock().Sub(l.now) > triage.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
 		l.mesh.Discarded(l.now)
@@ -218,18 +221,31 @@ func (l *PacketLoop) obey() {
 
 func (l *PacketLoop) sendLetters() {
 	for _, m := range l.letters.next(lettersPerTurn) {
-		pick, send := l.mesh.Pick, l.mesh.Send
+		pick := l.mesh.Pick
 		if m.inPassing {
-			pick, send = l.mesh.PickInPassing, l.mesh.SendInPassing
+			pick = l.mesh.PickInPassing
 		}
 		if m.node == 0 {
 			m.node = pick(l.now, m.shard, m.preferred)
 		}
-		if l.tap != nil {
-			l.tap.MessageSent(m.node, m.message)
+		if m.inTurn {
+			l.queueRelay(m)
+		} else {
+			l.send(m)
 		}
-		l.askForFences(m.node)
-		send(l.now, m.node, m.lane, m.message)
+	}
+}
+
+// send takes a letter whose node has been picked.
+func (l *PacketLoop) send(m letter) {
+	if l.tap != nil {
+		l.tap.MessageSent(m.node, m.message)
+	}
+	l.askForFences(m.node)
+	if m.inPassing {
+		l.mesh.SendInPassing(l.now, m.node, m.lane, m.message)
+	} else {
+		l.mesh.Send(l.now, m.node, m.lane, m.message)
 	}
 }
 
