@@ -134,6 +134,9 @@ func (p *phone) tendLegs() bool {
 
 func (p *phone) wantedLegs(a *shardView, up session.ReplicaSet, narrow bool) session.Replicas {
 	wanted := p.address.ReplicasAmong(len(a.replicas), up)
+	if first := p.replicas.Of(0); narrow && first == p.replicas.Of(1) && up.Has(first) { // or all would go at once to a replica that has only just come back
+		return p.replicas
+	}
 	if narrow {
 		return session.NewReplicas(wanted.Of(0), wanted.Of(0))
 	}
@@ -144,7 +147,10 @@ func (p *phone) wantedLegs(a *shardView, up session.ReplicaSet, narrow bool) ses
 // Calls go back to two in the order of their addresses, so a queue that returns is short when it is noticed.
 func (p *phone) keepsToOneReplica(a *shardView) bool {
 	const lots = 64
-	since := max(a.thinAt, p.pressedAt)
+	since := a.thinAt
+	if !p.inEmergency() { // those are few
+		since = max(since, p.pressedAt)
+	}
 	return since != 0 && p.now.Sub(since) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
 }
 

@@ -2,10 +2,12 @@ package phone
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
@@ -20,9 +22,11 @@ type cell struct {
 	inCall bool
 }
 
-func newCell(inCall bool) *cell {
+func newCell(inCall bool) *cell { return newCellIn(federationtest.Small(), inCall) }
+
+func newCellIn(t *federation.Topology, inCall bool) *cell {
 	var w witness
-	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	b := NewBeam(Config{Topology: t, Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
 	p := b.at(mono.Time(time.Hour), b.Add(SIM{}, 1))
 	p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}, {federationtest.Other.Core(), mono.Never}}
 	p.state, p.id, p.address, p.heardAt, p.servedBy = served, 1, 3, b.now, federationtest.Plane.Shard()
@@ -199,6 +203,42 @@ func TestACoreIsDeafOnlyToWhatHasLeft(t *testing.T) {
 		c.monitor.takeBeacon(c.now, node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now + 1, Quiet: 60 * ms})
 		if deaf := c.monitor.replica(node).deaf; deaf != test.deaf {
 			t.Errorf("%s: it takes the replica for deaf: %v", name, deaf)
+		}
+	}
+}
+
+// Bug 3386.
+func TestAPressedBeamsCallStaysOnItsReplicaAndAnEmergencyKeepsTwo(t *testing.T) {
+	plane := federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3}
+	topology, err := federation.New(federationtest.File(1<<15, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1}, plane, plane))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, emergency := range []bool{false, true} {
+		c := newCellIn(topology, true)
+		p, shard := c.p, federationtest.Plane.Shard()
+		p.chooseLegs(shard, p.address)
+		first, all := p.node, []session.NodeID{shard.Node(0), shard.Node(1), shard.Node(2)}
+		for _, node := range all {
+			c.welcome(node, 8*time.Millisecond)
+		}
+		talk := func(onAir []session.NodeID) {
+			for range 50 {
+				c.Pressed(c.now)
+				if p.heardFrom(p.node); emergency {
+					p.flows.exempt = &exempt{locatedAt: c.now}
+				}
+				c.run(frameEvery, onAir...)
+				p.tendLegs()
+			}
+		}
+		if talk(all); (p.second() != p.node) != emergency {
+			t.Errorf("in an emergency: %v, and it uses %v and %v", emergency, p.node, p.second())
+		}
+		talk(slices.DeleteFunc(slices.Clone(all), func(n session.NodeID) bool { return n == first }))
+		without := p.replicas
+		if talk(all); without.Has(first.Replica()) || !without.Has(p.replicas.Of(0)) && !without.Has(p.replicas.Of(1)) {
+			t.Errorf("in an emergency: %v, and it has gone from %v to %v, and then to %v", emergency, first, without, p.replicas)
 		}
 	}
 }
