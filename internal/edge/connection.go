@@ -91,6 +91,9 @@ func (e *Edge) find(g *gnb, ids n2.IDs, m n2.Message) *connection {
 	cause := n2.InconsistentRemoteID
 	switch {
 	case c == nil || c.gnb != g:
+		if e.pathSwitcher.takeFromSource(c, g, m) {
+			return nil
+		}
 		cause = n2.UnknownLocalID
 	case !c.hasRANID || c.RAN == ids.RAN:
 		return c
@@ -115,14 +118,14 @@ const (
 	talkLasts = 200 * time.Millisecond
 )
 
-// releaseRequested takes a UE Context Release Request. One for inactivity may have crossed a packet, or the start of a call.
+// releaseRequested takes a UE Context Release Request. One for inactivity may have crossed a packet, an SMS or the start of a call.
 // N2 can overtake N3, and a gNB drops what it has yet to transmit when the command comes, so that packet would be lost, and billed.
 func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	switch u := c.ue; {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
-	case e.isTalking(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
+	case e.isTalking(u) || e.smsf.isAnswering(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
 		e.releaseIfQuiet(c)
 		e.steer(u)
 	default:
@@ -140,11 +143,14 @@ func (e *Edge) releaseIfQuiet(c *connection) {
 		wait = 2 * talkLasts
 	}
 	e.after(&c.releaseAt, wait, func() {
-		if u := c.ue; u != nil && e.isTalking(u) {
+		switch u := c.ue; {
+		case u != nil && e.isTalking(u):
 			c.inactive = false
 			e.touchConn(c)
 			e.steer(u)
-		} else {
+		case u != nil && e.smsf.isAnswering(u):
+			e.releaseIfQuiet(c)
+		default:
 			e.release(c, n2.UserInactivity)
 		}
 	})
@@ -162,6 +168,9 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 	e.endFetch(c)
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
 	c.released, c.inactive = true, false
+	if u := c.ue; u != nil && u.hasPhone {
+		c.phone = u.phone
+	}
 	e.stop(&c.releaseAt)
 	e.awaitRelease(c)
 	e.part(c)

@@ -306,6 +306,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 	case u == nil: // it crossed the release, or it is from a stranger
 		if m, ok := m.(*n2.UplinkNASTransport); ok {
 			e.strangerSpoke(c, m.NAS)
+			e.smsf.hearAfterRelease(c, m.NAS)
 		}
 	case u.conn == c:
 		e.onServing(u, ids, m)

@@ -361,7 +361,7 @@ func (s *Lanes) Saved() bool { return s.SavedOf(false) && s.SavedOf(true) }
 // Stop is a Proxy's.
 func (s *Lanes) Stop(now mono.Time, calls bool) bool {
 	saved := true
-	s.all(now, func(e *Edge) { saved = e.proxy.Stop(now, calls) && saved })
+	s.all(now, func(e *Edge) { saved, e.smsf.stopping = e.proxy.Stop(now, calls) && saved, true })
 	return saved
 }
 

@@ -198,7 +198,7 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 	case *crossedNote:
 		e.takeCrossed(u, note.pdu)
 	case *smsAnswerNote:
-		e.smsf.takeSMSAnswerNote(u, note)
+		e.smsf.takeLateAnswer(u, note.container)
 	case *forwardedNote:
 		e.deliverForwarded(u, note)
 	case *missedNote:

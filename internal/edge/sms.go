@@ -18,6 +18,8 @@ import (
 const (
 	// smsWait is how long a UE has to answer an SMS, before the home's next repeat sends it again.
 	smsWait = 10 * time.Second
+	// answerTakes is how long the release of an inactive UE waits for that answer. A UE whose answer is lost gets its SMS twice.
+	answerTakes = 2 * time.Second
 	// relayWait is the longest TR1M (TS 24.011 10). A UE's CP layer repeats nothing of a transaction after that.
 	relayWait = 45 * time.Second
 )
@@ -61,6 +63,7 @@ func (s *smsContext) Code(c *wire.Codec) {
 type smsFunction struct {
 	*Edge
 	deliveries deliveries
+	stopping   bool // the edge reads no more answers
 }
 
 func (e *Edge) coreUnixMs() int64 {
@@ -174,10 +177,11 @@ type smsAnswerNote struct{ container []byte }
 
 func (n *smsAnswerNote) Code(c *wire.Codec) { c.Bytes(&n.container) }
 
-func (e *smsFunction) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
-	if answer, err := sms.Decode(note.container, true); err == nil {
+// takeLateAnswer takes a container that has come by a connection which its UE has left.
+func (e *smsFunction) takeLateAnswer(u *ue, container []byte) {
+	e.touch(u)
+	if answer, err := sms.Decode(container, true); err == nil {
 		e.takeSMSAnswer(u, answer)
-		e.touch(u)
 		e.tendSMS(u)
 	}
 }
@@ -239,9 +243,33 @@ func (e *smsFunction) awaitsAnswer(s *smsContext) bool {
 	return s.sentUnixMs != 0 && !s.rejected && e.isWithin(smsWait, s.sentUnixMs)
 }
 
+// isAnswering reports whether it has only just been sent that.
+func (e *smsFunction) isAnswering(u *ue) bool {
+	return e.awaitsAnswer(&u.sms) && e.isWithin(answerTakes, u.sms.sentUnixMs)
+}
+
+// hearAfterRelease takes a NAS message that has crossed its connection's release, if it answers an SMS.
+func (e *smsFunction) hearAfterRelease(c *connection, pdu []byte) {
+	u := e.byPhone[c.phone]
+	if !c.released || u == nil || u.inHandover() || !e.awaitsAnswer(&u.sms) {
+		return
+	}
+	after := u.security
+	plain, verified := after.open(pdu)
+	if !verified {
+		return
+	}
+	if m, _ := parseMM(plain); m != nil && m.MsgType() == nas.MsgTypeULNASTransport {
+		if m := m.(*nas.ULNASTransport); m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
+			u.security.uplink = after.uplink
+			e.takeLateAnswer(u, m.PayloadCntr.Contents)
+		}
+	}
+}
+
 // isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
 func (e *smsFunction) isDueSMS(u *ue) bool {
-	if !u.sms.allowed || !u.isFreeForSMS() || u.barred {
+	if !u.sms.allowed || !u.isFreeForSMS() || u.barred || e.stopping {
 		return false
 	}
 	letter := e.proxy.NextLetter(u.phone)

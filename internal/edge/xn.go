@@ -135,6 +135,17 @@ func (e *pathSwitcher) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.stay(u)
 }
 
+// takeFromSource takes a NAS message that a path switch has passed on N2, and reports whether m is one. c may be nil.
+func (e *pathSwitcher) takeFromSource(c *connection, g *gnb, m n2.Message) bool {
+	late, isNAS := m.(*n2.UplinkNASTransport)
+	if !isNAS || c == nil || c.xn == nil || c.xn.former != g.tunnel.Addr() || c.ue == nil {
+		return false
+	}
+	e.touch(c.ue)
+	e.uplinkMessage(c.ue, late.NAS)
+	return true
+}
+
 // ueHeard follows a packet or a NAS message that has come through a connection's own gNB.
 func (e *pathSwitcher) ueHeard(c *connection) {
 	if c.xn != nil && c.xn.source.AMF != 0 {
