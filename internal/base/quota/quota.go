@@ -14,7 +14,10 @@ var Rows = 8192
 // Looks returns how many rows one command may look at and leave alone.
 func Looks() int { return looksPerRow * Rows }
 
-const looksPerRow = 8
+const (
+	looksPerRow = 8
+	rowBytes    = 128 // about
+)
 
 // Left is what a command has left of its quota.
 type Left struct{ looks int }
@@ -36,6 +39,9 @@ func (q *Left) Look() { q.looks-- }
 
 // Change pays for a row that is changed.
 func (q *Left) Change() { q.looks -= looksPerRow }
+
+// Copy pays for some bytes that a row brings with it.
+func (q *Left) Copy(bytes int) { q.looks -= bytes * looksPerRow / rowBytes }
 
 // Part returns one part in so many of a command's quota, and at least a row.
 func Part(oneIn int) Left { return Left{max(Looks()/oneIn, looksPerRow)} }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -159,6 +160,9 @@ func (rh *rehoming) giveSome(m *Give) {
 		}
 		for range max(len(sessions)-1, 1) + len(b.topUps)/topUpsPerRow {
 			left.Change()
+		}
+		if rh.AtLevel(level.V7) {
+			left.Copy(len(b.mailbox))
 		}
 	}
 	retries := len(g.later)

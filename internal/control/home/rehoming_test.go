@@ -363,3 +363,25 @@ func TestALateCountTakesItsBundleAtANewHomeToo(t *testing.T) {
 	parts := p.taker.bundles.partsOf(p.taker.sub())
 	p.require(parts.Lasting == 1000 && parts.Expiring() == 0, "it has %+v", parts)
 }
+
+type fullMailboxes struct{ noMailboxes }
+
+func (fullMailboxes) Give(session.IMSI) []byte { return make([]byte, 100_000) }
+
+// Bug 4194.
+func TestAParcelIsBoundedByItsTextsToo(t *testing.T) {
+	for logged, want := range map[level.Level]int{level.V6: 50, level.V7: 2} {
+		p := newPair(t)
+		p.SetLevel(logged)
+		p.SetMailboxes(fullMailboxes{})
+		for row := range Row(49) {
+			p.Provisioning.Put(&admin.Subscriber{IMSI: payer(row + 2)})
+		}
+		p.step()
+		p.step()
+		for p.Rehoming.giving.given == 0 {
+			p.Rehoming.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{})
+		}
+		p.require(p.Rehoming.giving.given == want, "at level %d one entry has given %d subscribers", logged, p.Rehoming.giving.given)
+	}
+}
