@@ -3,7 +3,7 @@
  * Every packet is one unit. A feed and a stream of counts are in order, with any delay. The old edge reports to its core at any time,
  * or never. The old core's figure is what it has sent since. An old edge that lives has a last word, in a late report.
  * Its uplink is counted by a gateway, and the core's figure of that is all that it has carried. Its anchor's fence is part of the waking.
- * A top-up is left out, since it adds to both sides. */
+ * rescuers.pml has a top-up, and how the rescuer learns what is spent. */
 #include "check.h"
 
 bit never_overspent, comes_back;

@@ -173,6 +173,10 @@ func (w *wallet) balance(host walletHost) {
 		w.adopted, w.rated.from = w.adopted+unknown, w.rated.from+unknown
 		w.credit.Add(profile, unknown)
 		host.outdate()
+		if profile.Held && host.isRelayed() { // its home may keep as much back until it has heard that
+			w.refunded = true
+			host.reportBy(host.clock().Add(reportAfter))
+		}
 	}
 	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
 	w.markSpend(host)

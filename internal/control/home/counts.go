@@ -69,6 +69,7 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 		bk.holds.holdOpenBytes(row, c.ID)
 	}
 	if by.Owner {
+		bk.holds.noteStated(bk.subscribers.at(row), c)
 		bk.profiles.correct(row, c.Spent)
 	}
 }

@@ -57,8 +57,9 @@ type hold struct {
 	ended   balance.Moment // by when its session had ended; zero for a hold from below level 5
 	covered uint64         // of what is still to be billed, the part that a month or a bundle which has ended would pay
 	// From level 7: its session's first rating version, and all that it was allowed. See coverOf.
-	first session.Version
-	limit uint64
+	first  session.Version
+	limit  uint64
+	untold untold
 
 	carriedInto session.Version // the later credit version that it binds, or zero: see overdraft.go
 	wakes       session.Epoch   // a rescuer's, until the hold has asked its cores to reckon
@@ -81,10 +82,15 @@ func (h *hold) chargeable(bill uint64) uint64 {
 func (h *hold) open() uint64 { return h.bytes() - h.billed }
 
 // kept returns what the subscriber's other sessions are not allowed.
-func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.open()) }
+func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.open()) + h.untold.bytes }
+
+// isEmpty reports whether the hold is no more than its session's bill.
+func (h *hold) isEmpty() bool { return h.open() == 0 && h.untold.bytes == 0 }
 
 // isPending reports whether the hold keeps a guess that it is about to revise.
-func (h *hold) isPending() bool { return h.beats < holdBeats && h.guess > h.known() }
+func (h *hold) isPending() bool {
+	return h.beats < holdBeats && h.guess > h.known() || h.untold.bytes > 0
+}
 
 func (h *hold) missed() billing.Missed {
 	if h.ending == detached {
@@ -222,6 +228,7 @@ func (hs *holds) anyPending(sub *subscriber) bool {
 // holdEnded follows the end of a subscriber's session.
 func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
 	sub := hs.subscribers.at(row)
+	hs.endUntold(sub.latest)
 	if sub.prepaid {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
 		hs.beginNow(h)
@@ -338,6 +345,9 @@ func (hs *holds) revise(h *hold, change func()) {
 	sub, before, wasPending := hs.subscribers.at(h.row), h.kept(), h.isPending()
 	open := h.open()
 	change()
+	if h.untold.tracked && h.open() < open {
+		h.untold.fell(sub, open-h.open())
+	}
 	if h.first != 0 && h.covered > 0 && h.open() != open {
 		hs.eachCover(sub, func(of *hold, covered uint64) {
 			if of == h {
@@ -407,7 +417,7 @@ func (hs *holds) running(h *hold) bool {
 	if h.beats < holdBeats {
 		return h.wakes != 0 || hs.awaitedOwner(h) == 0 || hs.lapsed(h)
 	}
-	return h.bytes() == h.billed || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
+	return h.isEmpty() || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
 }
 
 // beatHolds gives back what is due.
@@ -419,7 +429,7 @@ func (hs *holds) beatHold(h *hold) bool {
 		return false
 	}
 	hs.revise(h, func() { hs.step(h) })
-	over := h.beats == holdBeats && h.bytes() == h.billed
+	over := h.beats == holdBeats && h.isEmpty()
 	if over {
 		hs.unindex(h)
 	}
@@ -429,7 +439,7 @@ func (hs *holds) beatHold(h *hold) bool {
 func (hs *holds) step(h *hold) {
 	switch {
 	case hs.lapsed(h):
-		h.beats, h.guess, h.spend, h.edges = holdBeats, 0, 0, nil
+		h.beats, h.guess, h.spend, h.edges, h.untold = holdBeats, 0, 0, nil, untold{}
 	case h.wakes != 0:
 		hs.awaitWaking(h)
 	case h.beats < holdBeats-1:
@@ -515,5 +525,6 @@ func (h *hold) code(c *wire.Codec) {
 	if c.Since(7) {
 		wire.Int(c, &h.first)
 		wire.Int(c, &h.limit)
+		h.untold.code(c)
 	}
 }

@@ -47,7 +47,10 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	mb.books.tab(l.id).KeepFiguresBelow(l.secrets.rescued)
 	before, repeated := sub.version, h.wakes != 0
 	hs.revise(h, func() {
-		h.guess += left
+		h.guess += left + h.untold.bytes
+		if hs.AtLevel(level.V7) {
+			h.untold = untold{tracked: true, stated: sub.spend().Bytes}
+		}
 		h.wakes, h.minute, h.beats = l.secrets.rescued, hs.minute, 0
 	})
 	if sub.version == before && !repeated && hs.AtLevel(level.V6) { // nothing was left to hold, but a grant may be from before that spend

@@ -36,7 +36,8 @@ func (bk *books) unusable(sub *subscriber) uint64 {
 	}
 	toGateways, toPhones := bk.tabs.Get(l.id).Stalled(bk.loggedUnixMs, l.secrets != nil && len(l.secrets.silent) > 0)
 	billedSince := sub.own - min(sub.own, sub.reported)
-	return min(sub.held()+toPhones+toGateways-min(toGateways, billedSince), uint64(max(sub.balance(), 0)))
+	held := sub.held() - min(sub.held(), bk.holds.untoldOf(sub)) // those have left the balance
+	return min(held+toPhones+toGateways-min(toGateways, billedSince), uint64(max(sub.balance(), 0)))
 }
 
 func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }
