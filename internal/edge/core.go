@@ -139,7 +139,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 	}
 	e.touch(u)
 	if event.Kind == proxy.Attached {
-		e.chooseStandby(u) // the proxy takes none while a commit waits
+		e.chooseStandby(u)
 		u.sessionID, u.attached = event.Session, true
 		e.fetched(u)
 	}

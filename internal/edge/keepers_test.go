@@ -15,6 +15,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/verify/nr"
 )
 
 // wideRig has more edges than a stranger is sought at. The others are in front of b's core, and each has one gNB.
@@ -295,6 +296,39 @@ func TestAnEdgeThatComesBackEmptyGetsItsUEsFromTheirKeepers(t *testing.T) {
 				r.requireUnbroken(p)
 			}
 			r.requireExactBills()
+		})
+	}
+}
+
+// Bug 3187. The source has let the UE go, and the home takes no copy of the source's epoch.
+func TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove(t *testing.T) {
+	for name, move := range map[string]func(*rig, *phone){
+		"in a handover": func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) },
+		"idle": func(r *rig, p *phone) {
+			r.sleep(p)
+			p.Camp(r.b1.GNB)
+			r.a.do(func() { r.a.MoveIdle(r.Now(), r.b.id) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, after := range []time.Duration{0, ms, 3 * ms, 8 * ms, 15 * ms, 100 * ms, 190 * ms} {
+				r := newRig(t, federation.Access{}, nil)
+				p := r.served(r.a1)
+				r.wait(second)
+				move(r, p)
+				for r.b.Status().Registered == 0 {
+					r.wait(50 * time.Microsecond)
+				}
+				r.wait(after + 50*time.Microsecond)
+				r.b.kill()
+				r.wait(second)
+				p.Camp(r.a1.GNB)
+				r.sendUp(p, false)
+				r.wait(10 * second)
+				if !p.Serving() || p.Sessions != 1 {
+					t.Errorf("with the death %v after the commit: %v", after, p)
+				}
+			}
 		})
 	}
 }

@@ -24,7 +24,7 @@ const (
 // If the UE is due there, it may be served through that edge's core if its own fails. If not, the copy is sealed.
 func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID, isDue bool) {
 	u := p.at(now, id)
-	if u == nil || u.phase != resident || edge == p.self {
+	if u == nil || u.phase != resident && u.phase != committing || edge == p.self {
 		return
 	}
 	if u.standby.target == edge && u.isDue == isDue && (!u.standsBy || u.stoodByAt != 0 && now.Sub(u.stoodByAt) < renewAfter) {
@@ -51,7 +51,11 @@ func (p *Proxy) gathers(u *ue) bool {
 	if u.isDue || u.standby.target == 0 {
 		return false
 	}
-	if u.standbyAt == 0 {
+	switch {
+	case u.standbyAt != 0:
+	case u.arrival != nil && !u.standsBy: // the home will refuse its source's copies, so its first leaves in the turn of its commit
+		u.standbyAt = p.wake(u, 0)
+	default:
 		u.standbyAt = p.wake(u, gatherFor)
 	}
 	return true
