@@ -215,6 +215,14 @@ func (mb *mobility) keepWokenSpare(l *liveSession, g *GiveSecret) {
 	}
 }
 
+// preferWokenGrant precedes the parking of a session, which can keep only one spare. A UE is being served under the grant that
+// keepWokenSpare has made, and may stay there for seconds. Its next target asks again.
+func (mb *mobility) preferWokenGrant(l *liveSession) {
+	if mb.AtLevel(level.V7) && l.secrets != nil && l.grant.Epoch != 0 && l.grant.Epoch == l.secrets.shown {
+		l.sought = l.grant.Epoch
+	}
+}
+
 // withdrawStaleSpare follows the waking of an epoch. An edge of an earlier one may have fetched the secret of a later spare, and must not wake that.
 func (mb *mobility) withdrawStaleSpare(l *liveSession, woken session.Epoch) {
 	if l.secrets != nil && l.spare.Epoch > woken && l.spare.Epoch <= l.secrets.latest && l.secrets.shown < woken {

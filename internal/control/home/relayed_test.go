@@ -243,3 +243,14 @@ func TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer(t *testing.T) {
 	f.SetLevel(level.V5)
 	f.require(f.Mobility.GiveVector(ask, network).(*peer.Vector).Cause == session.CauseAuthentication, "a replica of the last release would refuse it")
 }
+
+// Bug 4169. The UE has its next command, and stays for a while at the edge that has woken the first spare.
+func TestASurrenderLeavesTheSpareThatAnEdgeHasWoken(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	woken := f.nextSecret(first, targetEdge, target)
+	f.nextSecret(woken, sourceEdge, source)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: first.Ref}, 0)
+	f.wakeGrant(l, woken, target)
+	f.require(l.owner == target && l.epoch == woken.Epoch, "the session is now %+v", l)
+}
