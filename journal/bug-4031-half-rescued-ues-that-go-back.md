@@ -23,3 +23,5 @@
 Now a message only adds an alias. The name changes when the SIM has answered a challenge, or when the target of an announced move asks. That also removes the cause of 3425.
 
 **Test.** `TestAForgedMessageChangesNothingOfAUEThatAwaitsItsNewKey`.
+
+**Runs.** The outside case of 4031 was right three times in a row.

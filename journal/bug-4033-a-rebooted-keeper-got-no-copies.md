@@ -21,3 +21,5 @@
 ## Bug 4161: no real edge ever told its core that it had begun afresh
 
 The same test of the first turn set that word, from which a history learns that an edge's calls are lost. It now goes by the absence of the edge's record of its uptime.
+
+**Runs.** The outside case of 4033 was right three times in a row.

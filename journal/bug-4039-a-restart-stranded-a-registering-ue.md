@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Test.** `TestASuccessorGoesOnFromEveryTurn`, in "a registration whose UE answers every challenge in plain". It failed with a takeover after turn 11.
+
+**Runs.** The outside case of 4039 was right three times in a row.

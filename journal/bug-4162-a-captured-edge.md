@@ -38,7 +38,7 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 
 | way | now |
 |---|---|
-| A copy of a later epoch | Each sender has its own place, and loses its own oldest when the table is full. A rescue tries each copy at the home. |
+| A copy of a later epoch | Each sender has its own place, and loses its own oldest when the table is full. A rescue tries each copy at the home. The first fix waited for ever on one that no home answered for, so senders now take turns. |
 | A copy in another's name, or changed on its way | The seal covers the holder and all the rest. Only one of the name's keepers may pass it on. |
 | "I have rescued it" | The move's number is inside the seal, and the keeper has its hash. |
 | "It is barred" | The holder seals the refusal under the UE's key, and the UE judges it. |
@@ -50,6 +50,8 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 
 **Cost.** Level 7 has three new messages with the home, a new form of copy and of its record, and one more field in a log entry. Each copy costs its sender a second seal and a SHA-256. A rescue of a UE that ciphers its answer takes one more round trip to the home. A relayed RAND has 80 random bits. A UE that comes back by a third edge before its first edge has heard that it left has that handover refused once. Until the upgrade is finalised nothing is protected but by the last three rows, and keys that were seen before stay valid.
 
-**Tests.** `TestACapturedKeeperLearnsNoKeyAndHarmsNoSession` runs a thief with an edge's credentials, which keeps all that it is sent. Six of its nine attacks must succeed at level 6, so the test shows the bugs as well as the fix. `TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers` has an answer with a MAC, a ciphered one, and a plain one as OpenAirInterface's UE gives.
+**Tests.** `TestACapturedKeeperLearnsNoKeyAndHarmsNoSession` runs a thief with an edge's credentials, which keeps all that it is sent. Six of its ten attacks must succeed at level 6, so the test shows the bugs as well as the fix. `TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers` has an answer with a MAC, a ciphered one, and a plain one as OpenAirInterface's UE gives.
 
 **A wrong guess.** The thief's first attack on the holder failed at level 6 too. The honest edge's challenge had come first. The test now gives the thief the shorter path.
+
+**Runs.** With real processes at level 6, an edge of 0.8.0 and a new one fetched and rescued each other's UEs, 20 of 20 each way.

@@ -88,8 +88,8 @@ func (r capturedRig) knownKeys() (known []string) {
 // Bugs 4162 to 4164. Each attack that level 7 is needed against must work at level 6, or it would show nothing.
 func TestACapturedKeeperLearnsNoKeyAndHarmsNoSession(t *testing.T) {
 	for name, attack := range map[string]struct {
-		harms         func(r capturedRig) bool
-		failsAtLevel6 bool
+		harms        func(r capturedRig) bool
+		hasNoControl bool
 	}{
 		"it reads all that it is sent": {harms: func(r capturedRig) bool {
 			r.speakUnderB()
@@ -135,13 +135,25 @@ func TestACapturedKeeperLearnsNoKeyAndHarmsNoSession(t *testing.T) {
 			r.speakUnderB()
 			return !r.keepsSession()
 		}},
+		"it plants a copy that no home will judge, and falls silent": {harms: func(r capturedRig) bool {
+			r.renameUntil(func() bool { return !r.thief.Keeps })
+			r.thief.PlantUnder(r.Now(), r.b.id, r.p.GUTI())
+			r.wake()
+			r.wait(second)
+			r.require(r.b.Copies() == 2, "the keeper has %d copies", r.b.Copies())
+			r.cutOffWithCore()
+			cut, thief := r.Drop, r.Topology.MeshAddress(r.Topology.Edges()[2])
+			r.Drop = func(from, to netip.AddrPort) bool { return cut(from, to) || from == thief || to == thief }
+			r.speakUnderB()
+			return !r.keepsSession()
+		}, hasNoControl: true},
 		"it plants a copy at the holder": {harms: func(r capturedRig) bool {
 			r.thief.Plant(r.Now(), r.a.id)
 			r.wake()
 			r.wait(second)
 			r.speakUnderB()
 			return !r.keepsSession()
-		}, failsAtLevel6: true},
+		}, hasNoControl: true},
 		"it hands back a UE that is due elsewhere": {harms: func(r capturedRig) bool {
 			r.announce(r.a, r.b, 7, time.Minute, 5*second)
 			r.wait(2 * second)
@@ -149,20 +161,20 @@ func TestACapturedKeeperLearnsNoKeyAndHarmsNoSession(t *testing.T) {
 			r.wake()
 			r.wait(second)
 			return r.a.Status().Registered == 0 || !r.keepsSession()
-		}, failsAtLevel6: true},
+		}, hasNoControl: true},
 		"it says that it has a UE whose holder is lost": {harms: func(r capturedRig) bool {
 			r.renameUntil(func() bool { return !r.thief.Keeps && r.thief.IsAskedFirst(r.p.GUTI()) })
 			r.thief.Claims = true
 			r.cutOffWithCore()
 			r.speakUnderB()
 			return !r.keepsSession()
-		}, failsAtLevel6: true},
+		}, hasNoControl: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newCapturedRig(t, level.V7)
 			r.require(!attack.harms(r), "it has succeeded: %v", r.p)
 			r.require(!r.thief.Took && len(r.knownKeys()) == 0, "it has the session, or knows %v", r.knownKeys())
-			r.require(attack.failsAtLevel6 || attack.harms(newCapturedRig(t, level.V6)), "it fails at level 6 too")
+			r.require(attack.hasNoControl || attack.harms(newCapturedRig(t, level.V6)), "it fails at level 6 too")
 		})
 	}
 }

@@ -115,16 +115,26 @@ func (e *Edge) copiesToTry(f *fetch) []*dormant {
 	})
 }
 
-// copyFor returns a rescue from the copy that is to be tried next, and that copy's own context. It returns nil if there is none.
+// copyFor returns a rescue from the copy that is to be tried now, and that copy's own context. It returns nil if there is none.
+// A copy that was made up may get no answer from any home, so their senders take turns.
 func (e *Edge) copyFor(f *fetch) (*rescue, *context) {
+	var copies []*dormant
 	for _, d := range e.copiesToTry(f) {
-		if d.isDue || e.hasLost(f, d.Holder) {
-			return &rescue{from: d.Copy, seal: d.seal, service: d.service}, &d.context
+		if (d.isDue || e.hasLost(f, d.Holder)) && !slices.ContainsFunc(copies, func(other *dormant) bool { return other.Sender() == d.Sender() }) {
+			copies = append(copies, d)
 		}
 	}
-	if u := e.sender(f.name, f.message.NAS); u != nil && !slices.Contains(f.refused, proxy.Copy{Session: u.sessionID}) {
-		e.touch(u) // its count of challenges may rise
-		return &rescue{from: proxy.Copy{Session: u.sessionID}, service: u.service}, &u.context
+	turns, u := len(copies), e.sender(f.name, f.message.NAS)
+	if u != nil && !slices.Contains(f.refused, proxy.Copy{Session: u.sessionID}) {
+		turns++
 	}
-	return nil, nil
+	if turns == 0 {
+		return nil, nil
+	}
+	if turn := f.rounds / trustedRounds % turns; turn < len(copies) {
+		d := copies[turn]
+		return &rescue{from: d.Copy, seal: d.seal, service: d.service}, &d.context
+	}
+	e.touch(u) // its count of challenges may rise
+	return &rescue{from: proxy.Copy{Session: u.sessionID}, service: u.service}, &u.context
 }

@@ -132,7 +132,7 @@ func (t *Thief) asked(l *lane, asker session.NodeID, note *fetchNote) {
 
 // IsAskedFirst reports whether it is one of the keepers at which a name is sought.
 func (t *Thief) IsAskedFirst(name *ie.MobileId5GS) bool {
-	return slices.Contains(t.front.keepersOf(n2.TMSI(binary.BigEndian.Uint32(name.TMSI5G[:])))[:keepersAsked], t.front.self)
+	return slices.Contains(t.front.keepersOf(tmsiIn(name))[:keepersAsked], t.front.self)
 }
 
 // forge sends an edge a message about the move of the last copy, with a state of a far later epoch.
@@ -157,6 +157,23 @@ func (t *Thief) SayRescued(now mono.Time) { t.forge(now, t.copy.Edge, committedT
 
 // HandBack tells that holder to take the UE back, as if it had left.
 func (t *Thief) HandBack(now mono.Time) { t.forge(now, t.copy.Edge, prepareTag) }
+
+// PlantUnder sends an edge a sealed copy that has a name, and whose session has no home.
+func (t *Thief) PlantUnder(now mono.Time, at session.NodeID, name *ie.MobileId5GS) {
+	ref, tmsi := session.Ref{ID: 1<<62 | 1, Epoch: 1}, tmsiIn(name)
+	c := wire.Writer([]byte{laneFormat + byte(t.laneNamed(uint32(tmsi)).number), handoverFormat, standbyTag})
+	wire.Int(&c, &ref.ID)
+	wire.Int(&c, new(1))
+	c.Fixed(make([]byte, len(session.IMSI{})))
+	c.Bytes(new(wire.Append(nil, &ref)))
+	c.Bytes(new(wire.Append(nil, &outline{&context{tmsi: tmsi, formerTMSI: tmsi, security: security{nia: 2}}, proxy.Sealed})))
+	wire.Int(&c, new(proxy.Sealed))
+	c.Bytes(new([]byte))
+	c.Bool(new(false))
+	t.Proxy().Mesh().Send(now, at, mesh.Urgent, c.Buffer())
+}
+
+func tmsiIn(name *ie.MobileId5GS) n2.TMSI { return n2.TMSI(binary.BigEndian.Uint32(name.TMSI5G[:])) }
 
 // Plant sends an edge a copy of that session.
 func (t *Thief) Plant(now mono.Time, at session.NodeID) { t.forge(now, at, standbyTag) }
