@@ -59,6 +59,8 @@ type serials struct {
 	guessed bool
 	// doubtedUntil is set if the core knew of no serial either, and has begun at random.
 	doubtedUntil mono.Time
+	// sweepsFrom is when the connections that have guessed IDs have had their guessedFor.
+	sweepsFrom mono.Time
 }
 
 // use notes that a lane has a connection, or the record of one.
@@ -129,6 +131,9 @@ func (e *Edge) serialsGiven(m *peer.Serials) {
 	if m.Number != s.request {
 		return
 	}
+	if s.guessed {
+		s.sweepsFrom = e.now.Add(guessedFor)
+	}
 	if s.guessed || s.until == 0 && s.last < m.After { // a later block follows on from the last
 		s.last, e.names.changed = m.After, true
 	}
@@ -142,12 +147,15 @@ func (e *Edge) serialsGiven(m *peer.Serials) {
 const (
 	sweepLength   = 32
 	sweepIDsEvery = 100 * time.Millisecond
+	// Half of all guessed IDs are old as soon as the core has answered. Their UEs have only just come, and are between two procedures
+	// at best. Most are idle after guessedFor.
+	guessedFor = time.Minute
 )
 
 // releaseOldIDs ends the connections that have outlasted half of the serials, or seven eighths if they carry a call. The serial would
 // come round to them, and a process that has lost its memory could not pass them over. Their UEs' next packets open new ones.
 func (e *Edge) releaseOldIDs(last uint64) {
-	if e.idSweep.nextAt = e.now.Add(sweepIDsEvery); last-e.idSweep.sweptAt < peer.SerialsPerBlock {
+	if e.idSweep.nextAt = e.now.Add(sweepIDsEvery); last-e.idSweep.sweptAt < peer.SerialsPerBlock || e.now < e.serials.sweepsFrom {
 		return
 	}
 	isOld := func(c *connection) bool {
@@ -170,7 +178,6 @@ func (e *Edge) releaseOldIDs(last uint64) {
 }
 
 // isAttaching reports whether the UE is registering, or getting a session. If it were released now it would wait 10 s or more to ask again.
-// An ID that was guessed can be old so soon.
 func (c *connection) isAttaching() bool {
 	return c.ue.registration != nil || c.ue.procedure == accepting || c.establishing != [len(c.establishing)]*sessionRequest{}
 }

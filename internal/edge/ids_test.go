@@ -164,6 +164,24 @@ func TestAnOldIDIsKeptUntilItsUEHasAttached(t *testing.T) {
 	}
 }
 
+// Bug 4225. Half of all guessed IDs are old as soon as the core has answered.
+func TestAUEThatComesBeforeItsEdgeHasASerialKeepsItsConnectionForAWhile(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	last, p := r.served(r.a1).AMFID(), r.newPhone()
+	r.a.kill()
+	r.a.names = nil
+	r.reboot(r.a)
+	r.a.SetRand(io.MultiReader(bytes.NewReader(guessing(last+1<<20)), rand.NewChaCha8([32]byte{})))
+	r.a2.connect()
+	r.cutOff(r.a.id)
+	r.After(100*ms, func() { r.Drop = nil })
+	r.wait(10 * ms)
+	id := r.switchOn(p, r.a2).AMFID()
+	r.wait(30 * second)
+	r.require(id == last+1<<20 && p.Serving() && p.AMFID() == id, "its ID was %d, after %d, and it is %v", id, last, p)
+	r.Await(40*second, "its old connection ends", func() bool { return !p.Connected() })
+}
+
 // Bug 891. A new federation is in the same position: neither its edge nor that one's core has a serial.
 func TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother(t *testing.T) {
 	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
