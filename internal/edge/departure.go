@@ -34,6 +34,7 @@ type departure struct {
 	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
 	company   company    // in that turn
 	askedBy   n2.AMFID   // the target's connection that has last fetched the UE, or zero
+	crossed   int        // NAS messages, since its command
 	idle      bool       // there is no gNB in it: see idlemove.go
 	local     bool       // the target is this edge's too
 	direct    bool       // forwarded packets go straight from gNB to gNB

@@ -81,9 +81,7 @@ func (e *Edge) dismissStranger(note *dismissalNote) {
 
 // pageFor pages a UE of another edge's.
 func (e *Edge) pageFor(holder session.NodeID, note *pageNote) {
-	for _, g := range e.gnbs {
-		e.pageAt(g, note)
-	}
+	e.pageEverywhere(note, nil)
 	if !note.ending {
 		return
 	}

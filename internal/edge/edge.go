@@ -209,7 +209,7 @@ func (e *Edge) configure(t *federation.Topology) {
 
 // Flush does what is due, and returns when it must next be called. It must follow each batch of input, and precede the commit.
 func (e *Edge) Flush(now mono.Time) mono.Time {
-	e.now, e.flushed = now, true
+	e.now, e.flushed, e.openings.broadcasts.sent = now, true, 0
 	e.hearCore()
 	e.promptTimers.run(now)
 	if !e.proxy.Yields() {

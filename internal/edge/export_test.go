@@ -255,3 +255,13 @@ func (s *Lanes) RefuseAll(now mono.Time) {
 
 // HeadsRead counts the readings of inherited connections' records.
 func (s *Lanes) HeadsRead() int { return sum(s, func(e *Edge) int { return e.headsRead }) }
+
+// LongestConnectionRecord returns its length.
+func (s *Lanes) LongestConnectionRecord() (bytes int) {
+	for _, l := range s.lanes {
+		for _, record := range l.records().All(records.Connection) {
+			bytes = max(bytes, len(record))
+		}
+	}
+	return bytes
+}

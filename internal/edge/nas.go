@@ -259,6 +259,9 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	}
 }
 
+// mostCrossed bounds what one UE can put on the channel to its target, ahead of other UEs' handovers.
+const mostCrossed = 16
+
 // crossedCommand takes a message that a UE sent before it heard Handover Command. The security context has gone to the target,
 // so its count is not taken, and nothing is answered. The UE repeats any other kind there.
 func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
@@ -269,7 +272,10 @@ func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
 			e.deregistrar.deregistered(u, m)
 		}
 	case *nas.ULNASTransport:
+		u.departure.crossed++
 		switch inner := m.PayloadCntr.Contents; {
+		case u.departure.crossed > mostCrossed || len(pdu) > maxFirstMessage:
+			e.counters[NASRefused]++
 		case m.PayloadCntrType.Value == ie.PayloadCntrType_SMS:
 			e.smsf.hearCrossedSMS(u, inner)
 		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq:

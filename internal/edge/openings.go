@@ -31,6 +31,8 @@ const (
 	// maxOpenings bounds the messages that wait. Further ones are dropped, and their UEs ask again: if they held
 	// their gNB back, its handovers would wait behind them. Urgent ones have as much room again.
 	maxOpenings = 1 << 15
+	// While longOpeningsBytes wait, a message that is longer than any UE needs is dropped too.
+	longOpeningsBytes = 4 << 20
 	// maxSought bounds the names in openings.sought. Past it they are forgotten, and each comes back with its next page.
 	maxSought = 1 << 16
 )
@@ -39,8 +41,10 @@ const (
 type openings struct {
 	endings, emergencies, others []*opening
 	pages                        []*ue
+	broadcasts                   broadcasts
 
 	waiting int
+	bytes   int        // of their NAS messages
 	unkept  []*opening // those that have come in this turn
 	lastID  uint64
 	byName  map[n2.TMSI]*opening       // the latest of each name that waits
@@ -59,7 +63,9 @@ type opening struct {
 }
 
 // Waking returns how many first messages and pages wait for TakeOpenings.
-func (e *Edge) Waking() int { return e.openings.waiting + len(e.openings.pages) }
+func (e *Edge) Waking() int {
+	return e.openings.waiting + len(e.openings.pages) + len(e.openings.broadcasts.waiting)
+}
 
 // QueueOpening is N2 for a message that may wait for TakeOpenings.
 func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMessage) {
@@ -81,7 +87,8 @@ func (e *Edge) enqueue(g *gnb, o *opening) bool {
 	o.name = claimedName(plain)
 	emergency := asksForEmergency(plain)
 	holder, sought := q.sought[o.name]
-	if queued := len(q.emergencies) + len(q.others); queued >= 2*maxOpenings || queued >= maxOpenings && !emergency && !sought {
+	queued, tooLong := len(q.emergencies)+len(q.others), len(o.message.NAS) > maxFirstMessage && q.bytes >= longOpeningsBytes
+	if tooLong || queued >= 2*maxOpenings || queued >= maxOpenings && !emergency && !sought {
 		e.counters[OpeningsDropped]++
 		return false
 	}
@@ -89,7 +96,7 @@ func (e *Edge) enqueue(g *gnb, o *opening) bool {
 		e.dropOpening(earlier)
 	}
 	o.gnb, g.openings[o.message.RAN] = g, o
-	q.waiting++
+	q.waiting, q.bytes = q.waiting+1, q.bytes+len(o.message.NAS)
 	if emergency {
 		q.emergencies = append(q.emergencies, o)
 	} else {
@@ -151,7 +158,9 @@ func (e *Edge) TakeOpenings(now mono.Time, room int) {
 	q := &e.openings
 	left := e.takeFrom(&q.endings, urgentPerTurn+room)
 	left = e.takeFrom(&q.emergencies, left)
+	e.broadcastFrom(&q.broadcasts.endings, urgentPerTurn+room)
 	left = e.takeFrom(&q.others, min(left, room))
+	left = e.broadcastFrom(&q.broadcasts.others, left)
 	for ; left > 0 && len(q.pages) > 0; left-- {
 		u := q.pages[0]
 		q.pages[0] = nil
@@ -187,9 +196,9 @@ func (e *Edge) takeFrom(queue *[]*opening, room int) int {
 func (e *Edge) unqueue(o *opening) {
 	q := &e.openings
 	delete(o.gnb.openings, o.message.RAN)
+	q.waiting, q.bytes = q.waiting-1, q.bytes-len(o.message.NAS)
 	o.message = nil
 	e.unkeepOpening(o)
-	q.waiting--
 	if q.byName[o.name] == o {
 		delete(q.byName, o.name)
 	}

@@ -67,10 +67,15 @@ func (e *Edge) loseDownlink(t n2.Tunnel, to *connection) {
 	}
 }
 
+// mostSetups bounds the requests that a connection remembers as unanswered. A UE can cause any number, and a gNB may answer none.
+const mostSetups = 64
+
 // activate asks the gNB of a connected UE for a session's resources (TS 38.413 8.2.1), with a NAS message or none.
 func (e *Edge) activate(u *ue, n session.Network, pdu []byte) {
 	c := u.conn
-	c.setups = append(c.setups, u.sessions[n].id)
+	if c.setups = append(c.setups, u.sessions[n].id); len(c.setups) > mostSetups {
+		c.setups = slices.Delete(c.setups, 0, 1)
+	}
 	e.send(c, &n2.PDUSessionResourceSetupRequest{IDs: c.IDs, Session: e.openTunnel(c, u, n), NAS: pdu})
 	e.awaitGNB(c)
 }

@@ -30,6 +30,7 @@ type site struct {
 	links    map[edge.Association]*cell
 	stale    bool // its datagrams have waited longer than patience
 	shed     uint64
+	sentOnN2 int
 	behindBy time.Duration // how long they have otherwise waited
 	// Until deafUntil it reads no N2, and until blindUntil no N3.
 	deafUntil, blindUntil mono.Time
@@ -265,6 +266,7 @@ func (s *site) count(c edge.Counter) uint64 { return s.Status().Counters[c] }
 type output struct{ *site }
 
 func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
+	o.sentOnN2++
 	if c := o.links[a]; c != nil && c.floods {
 		return
 	}

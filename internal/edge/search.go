@@ -169,9 +169,7 @@ func (e *Edge) pageUntold(u *untold) int {
 		others = e.otherEdges()
 	}
 	e.pageThrough(others, &u.pageNote)
-	for _, g := range e.gnbs {
-		e.pageAt(g, &u.pageNote)
-	}
+	e.pageEverywhere(&u.pageNote, nil)
 	u.isDue = false
 	e.awaitNextPage(u)
 	return 1 + len(others)

@@ -30,7 +30,7 @@ func (e *Edge) page(u *ue) {
 	var try func()
 	try = func() {
 		switch {
-		case !e.deregistrar.isToBeDismissed(u) && (e.isWaking(u) || e.isLateToMove(u)):
+		case !e.deregistrar.isToBeDismissed(u) && (e.isWaking(u) || e.isLateToMove(u) || e.openings.broadcasts.waiting[pageNote{u.tmsi, u.formerTMSI, false}]):
 		case tries == pagingTries:
 			e.unreachable(u)
 			return
@@ -48,11 +48,10 @@ func (e *Edge) page(u *ue) {
 // Each also goes by the other satellite, while the UE's cell is between two.
 func (e *Edge) callFor(u *ue, try int) {
 	names := &pageNote{u.tmsi, u.formerTMSI, e.deregistrar.isToBeDismissed(u)}
-	onlyLast := try == 1 && u.lastGNB != nil && u.lastGNB.association != nil
-	for _, g := range e.gnbs {
-		if !onlyLast || g == u.lastGNB {
-			e.pageAt(g, names)
-		}
+	if try == 1 && u.lastGNB != nil && u.lastGNB.association != nil {
+		e.pageAt(u.lastGNB, names)
+	} else {
+		e.pageEverywhere(names, u)
 	}
 	var others []session.NodeID
 	switch {

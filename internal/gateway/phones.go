@@ -17,6 +17,8 @@ const (
 	// A node has one life until it stops, so that a home keeps one count of it for a session. It therefore keeps the flow
 	// of each address's latest session. It forgets an earlier one's once that has been outlived by forgetAfter, and refuses it from then on.
 	forgetAfter = flow.ForgetAfter
+	// It does so sooner for an address that has had mostUplinks sessions, since each packet is checked against them all.
+	mostUplinks = 256
 	// Every sweepEvery, sweepBatch phones are looked over for that.
 	sweepEvery = 400 * time.Millisecond
 	sweepBatch = 1024
@@ -131,6 +133,9 @@ func (ps *phones) uplinkOf(now mono.Time, p *phone, f *frame.Frame) *uplink {
 	if !p.fences(&f.Origin) {
 		p.call = call{}
 		p.downlink.Doubt(p.address, frame.PhoneIncarnation(session.ID(f.Origin.ID), f.Origin.Epoch))
+	}
+	if last := len(p.uplinks) - 1; last+1 == mostUplinks {
+		p.forgotten, p.uplinks = max(p.forgotten, p.uplinks[last].Origin), p.uplinks[:last]
 	}
 	p.uplinks = slices.Insert(p.uplinks, 0, u)
 	return u

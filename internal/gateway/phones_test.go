@@ -220,3 +220,20 @@ func TestACallThatHasBeenAtAnotherNodeIsNoDrop(t *testing.T) {
 		t.Error("it counts a drop")
 	}
 }
+
+// Bug 4227.
+func TestAnAddressThatHasHadManySessionsCostsLittleAndRepeatsNoPacket(t *testing.T) {
+	const sessions = 3000
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	takes := func(i int) bool {
+		return r.takes(anAnchor, session.Account{Session: session.NewID(pathtest.Ground, uint64(1+i)), Credit: 1}, session.Epoch(1+i), 0, 1)
+	}
+	for i := range sessions {
+		if !takes(i) {
+			t.Fatalf("session %d is refused", i)
+		}
+	}
+	if flows := len(r.phones.byAddress.Get(caller).uplinks); flows > 300 || takes(0) || takes(sessions-2) {
+		t.Errorf("a packet is checked against %d flows, or one is taken twice", flows)
+	}
+}
