@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/gtpu"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
 
 // Bug 3144. The cut is too short for the path to go down, and ends with the takeover.
@@ -191,4 +193,42 @@ func TestErrorIndicationsAfterATakeoverReadEachConnectionOnce(t *testing.T) {
 		r.wait(2 * ms)
 		r.require(r.a.HeadsRead() == (i+1)*each, "the first indications of %d gNBs have read %d records", i+1, r.a.HeadsRead())
 	}
+}
+
+// overbilled returns an error if a UE pays for more than it has heard.
+func (r *rig) overbilled(p *phone) error {
+	r.wait(3 * second)
+	if billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88; billed > heard {
+		return fmt.Errorf("it is billed for %d bytes, and has heard %d", billed, heard)
+	}
+	return nil
+}
+
+// The queue passes the start of each burst, and then a steady rate, just as a limit on Echo does.
+func TestLossInAFullQueueOnN3IsNotTakenForALimitOnEcho(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.download(p, 4*second)
+	r.a1.queue = bucket(8*ms, 10)(r)
+	r.download(p, 10*second)
+	known.Bug(t, 4104, r.overbilled(p))
+}
+
+// The old gNB has answered for the packets, so a core has been told of them. The target saves the turn that has them, and dies.
+func TestAForwardedBufferThatATakeoverLosesIsNotBilled(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	flush := r.buffer(p, r.a1, 5)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.a1.wakesAt = r.Now().Add(300 * ms)
+	r.Await(second, "the UE has arrived", func() bool { return p.Cell() == r.b1.GNB })
+	r.wait(50 * ms)
+	r.b.dying = true
+	flush()
+	r.wait(20 * ms)
+	r.b.kill()
+	r.b.outbox = nonRequests(r.b.outbox)
+	r.b.resume()
+	known.Bug(t, 4105, r.overbilled(p))
 }

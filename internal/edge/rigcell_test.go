@@ -38,6 +38,7 @@ type cell struct {
 	forwarded func(packet []byte) // if set, it is shown each packet that the gNB forwards in a handover
 
 	buffered []func() // unless it is nil, each packet waits here as behind a full radio
+	queue    filter   // if set, it is asked about every datagram on the way to it
 	repeats  bool     // all that it sends on N3 comes twice
 
 	reading      []byte // the packet that it is being given, or nil
@@ -58,6 +59,11 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		m, _ := gtpu.Parse(datagram)
 		if m.Type == gtpu.GPDU && len(m.Payload) == 0 {
 			r.cells[to].emptyPackets++
+		}
+		if queue := r.cells[to].queue; queue != nil {
+			if _, passes := queue(); !passes {
+				return
+			}
 		}
 		switch c := r.cells[to]; {
 		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0,

@@ -70,6 +70,7 @@ func (p *phone) takeHandedBack(h *HandedBack, body []byte) {
 		p.relay.Forward(p.index, body)
 	case profile.Barred && p.exemptionOf(h.From) == session.Charged:
 	case h.Billed && p.relay.Redeliver(p.index, h):
+	case !h.Billed && p.state == served && p.reportWindow.excludes(p.now, p.node): // kept, it would stop the reports that end that
 	case h.Billed || !p.mayCountAgain(h):
 		if r.keepHandedBack(body); p.state == served {
 			p.tellOfWaiting(h.Network)
@@ -84,7 +85,7 @@ func (p *phone) takeHandedBack(h *HandedBack, body []byte) {
 
 // mayCountAgain reports false for a packet that must wait, as any other would.
 func (p *phone) mayCountAgain(h *HandedBack) bool {
-	isServed := p.state == served && !p.reportWindow.excludes(p.now, p.node) || h.Voice && p.takesEarly()
+	isServed := p.state == served || h.Voice && p.takesEarly()
 	return isServed && !p.relayed.holding.Has(h.Network) && !p.mayHaveLeft() && p.wallet.fitsSlice(p, len(h.Packet))
 }
 

@@ -269,12 +269,12 @@ func (p *phone) latestReceiptFrom(sender session.Address) (receipt *count) {
 	return receipt
 }
 
-// WriteOffPacket takes a packet that a gNB has handed back off the earliest round that can have had it. It reports false if none is still unproven.
+// WriteOffPacket takes a packet that a gNB has handed back off the earliest round that can have had it. It reports false unless it surely has.
 func (b *Beam) WriteOffPacket(now mono.Time, i Index, path *Path, from session.Address, bytes uint64) bool {
 	p := b.at(now, i)
 	if p.flows == nil { // it has forgotten its senders, so the packet stands for all that are unproven
 		b.WriteOff(now, i, path, path.Asked+1)
-		return true
+		return false
 	}
 	if p.exemptionOf(from) != session.Charged {
 		return false
