@@ -95,8 +95,8 @@ func TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor(t *testing.T) {
 	}
 }
 
-// Bug 2073.
-func TestALimitThatIsSetDuringADownloadLeavesNothingUnbilled(t *testing.T) {
+// Bugs 2073 and 4104. Until the edge has slowed down, it hears just what it would through a full queue.
+func TestALimitThatIsSetDuringADownloadLeavesOnlyItsTrialUnbilled(t *testing.T) {
 	for name, limit := range limitsPerSecond {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,7 +107,8 @@ func TestALimitThatIsSetDuringADownloadLeavesNothingUnbilled(t *testing.T) {
 			r.trickle(p, 12*second)
 			r.wait(second)
 			r.require(r.a.count(edge.PathsLost) <= 1, "its path has been down %d times", r.a.count(edge.PathsLost))
-			r.requireExactBills()
+			unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
+			r.require(unbilled >= 0 && unbilled <= packetsIn(5500*ms), "%d packets are heard, and not billed", unbilled)
 		})
 	}
 }
