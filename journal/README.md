@@ -17,7 +17,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 
 - **An edge is their AMF, SMF and UPF,** and acts for them at its core: its [procedures](edge-procedures.md), its [handover](edge-handover.md), and [who may use a NAS key](one-sealer.md).
 - **The source [serves until the UE has left](serving-until-the-ue-leaves.md),** within a [slice of its credit](reserved-slices.md), so conditional handovers work. [A slow edge](a-slow-edge-and-the-last-packets.md) keeps their last packets right, and [late proof](late-proof.md) their bills.
-- **Downlink comes off the bill only on [evidence of loss](evidence-of-loss.md),** since GTP-U acknowledges nothing.
+- **Downlink comes off the bill only on [evidence of loss](evidence-of-loss.md),** since GTP-U acknowledges nothing. A packet that a gNB hands back is [counted where it is sent](packets-that-are-handed-back.md).
 - **An edge outlives its machine.** It has [its own SCTP](sctp-as-a-value.md), [addresses that move](addresses-that-move.md) and [a mirror](edge-pair.md). The takeover was [modelled first](edge-takeover-model.md), and [made quick](a-quick-takeover.md) later.
 - **[Several PDU sessions](several-pdu-sessions.md) share one epoch.** Calls go through the carrier's IMS, to which Baton is [the HSS and the policy function](hss-and-rx.md).
 

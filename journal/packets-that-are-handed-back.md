@@ -26,3 +26,17 @@ All but the last were only reasoned. `spec/handbacks.pml` is the model. The pack
 ## A cancel that the target reads first
 
 An earlier patch had shown a packet that was billed and never heard, when a cancel followed the last state and the UE went on to the target all the same. A sweep of the cancel's moment repeats it, on this code too. The target refuses the UE, the source serves it again, and the *old gNB takes the packet*, having said by its cancel that it has the UE. That is the radio's loss, and no doubt of an edge's. `TestAPacketIsBilledOnceThoughTheTargetReadsACancelFirst` demands that one of the two gNBs has taken whatever is billed.
+
+## A sender that the target has forgotten (4106)
+
+A starved run of `standard-staging` found a fault of the first version: one phone's uplink was 2,200 bytes short. Its partner's source was paused, the target went on without the last state, and so forgot its senders. It then delivered 25 frames that had come back, and could count them only for their receiver. It now drops those. `TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled` shows it.
+
+## A buffer that is lost stays billed (4105, open)
+
+`TestAForwardedBufferThatATakeoverLosesIsNotBilled` shows it, and is expected to fail. These ways out were reasoned, and none was built:
+
+| option | why not |
+|---|---|
+| Have the successor send the unsent turn again | It cannot know whether the first piece has left, so the UE would hear that twice. |
+| Take the bytes off the count, as for any unsent packet | The home has the higher reading, and a core never lowers a spend. |
+| Leave as many later bytes uncounted | It needs a debt in the session's state, at every edge and in the path of each packet, and there may be no later bytes. |

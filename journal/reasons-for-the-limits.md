@@ -59,12 +59,14 @@ The manual once gave a reason beside every limit. An operator needs the bound, a
 | A standard UE pays for all downlink that its gNB takes, also what the radio then loses. It pays for a loss on N3 that spares the Echo Requests, so for a cut of under 20 ms, or under 1.6 s if the gNB limits its answers. It pays for any cut to a gNB whose limit can silence it for over a second, or has answered none since the edge got its disk. | Nothing acknowledges a packet on N3, and neither a UE nor a gNB reports a count. So the edge receives just what it would have with no loss. |
 | An edge sends a gNB up to 50 Echo Requests a second, where TS 29.281 allows one a minute. A gNB that enforces the standard's rate is asked at that rate. | A cut that falls between two requests is billed. |
 | A filter that drops all Echo Requests for a while, however few came before, is taken for a cut. That downlink goes unbilled, and pauses after 600 ms. So is a quota that is set after a gNB's first answer, for two of its periods, or one of over 3,200 for four. So limit Echo by the second. | The edge receives just what it would in a cut of that length. Only asking faster afterwards shows a quota. |
-| Up to 700 ms of a cut of N3 is billed if the edge ends meanwhile, and the cut is over when it restarts. So are packets whose Error Indications come while no edge runs. | A successor receives just what it would have if the gNB had taken them. |
+| Up to 80 ms of a cut of N3 is billed if the edge ends just then, and the cut is over when it restarts. So is as much of what a gNB refuses while no edge runs. | A successor cannot know whether the last three requests had left. To await them would leave two rounds of a whole gNB unbilled in many takeovers. |
 | Downlink that a UE heard can go unbilled: 20 ms if its gNB dies or drops its tunnel, 40 ms for a lost Echo Request, and 700 ms if the edge cannot hear the gNB. | The edge receives just what it would have if those packets had been lost, and nobody is to pay for those. |
 | A mirror's takeover can leave one voice frame and 32 other packets of each UE unbilled, also to any phone that sent them. If the link between the members was failing too, it can leave all that was sent in the last 45 ms. An edge that dies with no mirror leaves 600 ms, not counting time in which it had stalled. | Only that member knew that those packets had left, and to bill first would bill what never did. To await the mirror between two frames would drop calls behind a slow one. An edge reports every 500 ms. |
 | In a conditional handover, a UE whose gNBs forward nothing misses the downlink that is on N3 as it leaves, and pays for it. | Only its old gNB knows which packets those are. To send them again could double them. |
 | From Handover Command until a UE has left, its NAS procedures wait, an emergency session's too. So does the deregistration of a barred one, while its source cannot reach its target and it sends nothing. Its call is silent if its source's core dies meanwhile. | The target may begin to use its keys and its next epoch at any moment. |
-| A UE pays for what its old gNB forwards through an edge, even if a takeover loses that or holds it up until the new gNB refuses it. That is at most what the old gNB had yet to transmit when the UE left. | The old gNB had taken those packets. No gNB says which packets it forwards or refuses. With direct forwarding the edge is not in their way. |
+| A UE pays for what its old gNB had answered for and then forwards, if the handover fails, a bar comes first or a takeover loses it. | A core has been told of those bytes, and a count never falls. [The takeover is bug 4105.](packets-that-are-handed-back.md#a-buffer-that-is-lost-stays-billed-4105-open) |
+| A lost request leaves unbilled any backlog that left in its two rounds, however many bytes that is. A lost answer does the same, even in the edge's own socket. | Nothing says which of a round's packets were lost, or whether it was the request or its answer. A bound in bytes would take a request for every few packets, which is more than gNBs answer. |
+| What a source had yet to prove goes unbilled if it is lost for good just after a handover. So does a frame that a gNB has sent and forwards late all the same. | The target hears just what it would have if N3 had been cut, and the source just what it would have if the frame had missed the UE. |
 | A prepaid UE that leaves a cut-off core cannot use the credit that it had there until that core is heard or retired: all of it after a rescue, and up to half if the cut met its handover. Top-ups work. | It may have spent that on board, and it carries no count. Any byte that it were allowed could be an overdraft. |
 | Downlink that a prepaid UE's old edge has not reported, about a second's worth, is held until that edge is heard or retired. | A dead edge looks like one that is cut off, which will have that billed for up to a week. |
 | A standard UE must register again after 512 failed handovers within two weeks, not counting time in which a core or a gateway node is away. That drops its call. | Each may leave a count that comes late, and to bill that exactly takes a row at the home. Memory is finite, and the other choices are wrong bills. |

@@ -13,14 +13,17 @@ import (
 // The list of names.go has those gNBs too, and outlasts the machine's restart.
 //
 //	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8), whether by Echo(1),
-//	the requests that have been made(8), the rounds that are in doubt(8), whether its path is up all the same(1), its lostRounds(16 each)
+//	the requests that have been made(8), the rounds that are in doubt(8), the flags below(1), its lostRounds(16 each)
 //
 // Release 0.8.0 neither reads nor writes the last two.
 type answerers struct{ *records.Store }
 
 const (
-	isUpAt, lostAt = 33, 34
-	answererBytes  = lostAt + 16*len(lostRounds{})
+	flagsAt, lostAt = 33, 34
+	answererBytes   = lostAt + 16*len(lostRounds{})
+
+	isUp      = 1 // its path, though rounds may be in doubt
+	isLimited = 2 // its answers are
 )
 
 // entryFor returns the start of the record that a gNB would have now. It is never zero.
@@ -52,7 +55,10 @@ func (a answerers) put(g *gnb, entry uint64) {
 		binary.BigEndian.PutUint64(record[25:], p.Asked+1-p.Settled)
 	}
 	if !p.down {
-		record[isUpAt] = 1
+		record[flagsAt] |= isUp
+	}
+	if p.limit.excused > 0 {
+		record[flagsAt] |= isLimited
 	}
 	for i := 0; i < len(p.lost) && p.lost[i].upTo != 0; i, used = i+1, used+16 {
 		binary.BigEndian.PutUint64(record[used:], p.lost[i].after)
@@ -82,14 +88,17 @@ func (a answerers) recall(g *gnb) (doubted uint64, wasDown bool) {
 	for i := range p.lost {
 		p.lost[i] = span{binary.BigEndian.Uint64(record[lostAt+16*i:]), binary.BigEndian.Uint64(record[lostAt+16*i+8:])}
 	}
-	return binary.BigEndian.Uint64(record[25:]), record[isUpAt] == 0
+	if record[flagsAt]&isLimited != 0 { // so that this process's first trial finds that too
+		p.limit.nextTrial = longTrial
+	}
+	return binary.BigEndian.Uint64(record[25:]), record[flagsAt]&isUp == 0
 }
 
 // settledAt returns how many rounds have been settled at each gNB of which something holds.
 func (a answerers) settledAt(which func(n2.GNBID) bool) map[uint32]uint64 {
 	settled := map[uint32]uint64{}
 	for id, record := range a.All(records.Answerer) {
-		if which(n2.GNBID(id)) && len(record) >= isUpAt {
+		if which(n2.GNBID(id)) && len(record) >= flagsAt {
 			settled[uint32(id)] = binary.BigEndian.Uint64(record[8:])
 		}
 	}

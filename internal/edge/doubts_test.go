@@ -204,14 +204,17 @@ func (r *rig) overbilled(p *phone) error {
 	return nil
 }
 
-// The queue passes the start of each burst, and then a steady rate, just as a limit on Echo does.
+// Bug 4104. The queue passes the start of each burst, and then a steady rate, just as a limit on Echo does.
 func TestLossInAFullQueueOnN3IsNotTakenForALimitOnEcho(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	p := r.served(r.a1)
-	r.download(p, 4*second)
-	r.a1.queue = bucket(8*ms, 10)(r)
-	r.download(p, 10*second)
-	known.Bug(t, 4104, r.overbilled(p))
+	for _, each := range []time.Duration{8 * ms, 12 * ms, 17 * ms} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.served(r.a1)
+		r.download(p, 4*second)
+		r.a1.queue = bucket(each, 10)(r)
+		r.download(p, 20*second)
+		err := r.overbilled(p)
+		r.require(err == nil && len(p.down.heard) < 2400, "with a datagram in each %v, %v", each, err)
+	}
 }
 
 // The old gNB has answered for the packets, so a core has been told of them. The target saves the turn that has them, and dies.

@@ -11,8 +11,8 @@ import (
 // has shown that N3 is whole: at the gNB's first answer, and after requests have gone unanswered.
 //
 // A trial begins with a burst. A gNB that answers the end of it has no limit that matters. One that answers only the start has run
-// out, and the edge goes on asking at its full pace to see how many requests in a row that gNB skips. From then on only a longer
-// gap is evidence of loss. A gNB that skips too many is treated as one that never answers.
+// out, and the edge goes on asking at its full pace to see how many requests in a row that gNB skips. From then on it asks so seldom
+// that the limit skips none. So every later gap is evidence of loss, even if the trial had only met a full queue. A gNB that skips too many is treated as one that never answers.
 //
 // A large quota passes a burst, and runs out later. So each burst that is answered is followed by another, until the gNB has answered
 // more than it did before its last gap. That at most doubles the requests, and the gNB never has more than one burst to read.
@@ -27,14 +27,18 @@ const (
 	// A trial lasts trialRounds, which is 3 s. Of those a gNB may skip mostSkipped in a row, and still have rounds.
 	trialRounds = 150
 	mostSkipped = 60
-	// A limit is tried again after retryLimited, since it may have been a full queue, or after retryTooSlow if it left no rounds.
+	// After a gap, a limit is tried again once in retryLimited, since it may have changed, or after retryTooSlow if it left no rounds.
 	retryLimited = time.Minute
 	retryTooSlow = time.Hour
 )
 
 // echoLimit is what an edge knows of the limit on one gNB's answers.
 type echoLimit struct {
-	excused      uint64 // how many requests in a row it may skip
+	excused uint64 // how many requests in a row it may skip at the full pace, which the edge then leaves out itself
+	// A limit explains the gaps of a first trial, which ended in firstEndedIn. One that appears later is as likely a full queue.
+	isFirst      bool
+	firstEndedIn uint64
+	askedAt      mono.Time
 	tooSlowUntil mono.Time
 	// A trial has used up its quota between these rounds.
 	provokedFrom, provokedTo uint64
@@ -71,7 +75,18 @@ func (l *echoLimit) isUndecided() bool { return l.isOnTrial() || l.repeats }
 
 // explains reports whether the gNB may have skipped so many requests before a round's.
 func (l *echoLimit) explains(skipped, round uint64) bool {
-	return skipped <= l.excused || l.provokedFrom < round && round <= l.provokedTo
+	return skipped == 0 || skipped <= l.excused && round <= l.firstEndedIn || l.provokedFrom < round && round <= l.provokedTo
+}
+
+// isPaced reports whether requests are spaced out for a limit.
+func (l *echoLimit) isPaced() bool { return l.excused > 0 && !l.isOnTrial() }
+
+// nextAt returns when the next request may go.
+func (l *echoLimit) nextAt() mono.Time {
+	if !l.isPaced() {
+		return 0
+	}
+	return l.askedAt.Add(time.Duration(l.excused+1) * proveAfter)
 }
 
 // patience returns for how many more looks the gNB may be silent, before its path is down.
@@ -104,6 +119,7 @@ func (e *Edge) watchLimit(g *gnb, skipped uint64) {
 			e.sendBurst(g)
 		}
 	case l.wantsTrial(e.now, skipped):
+		l.isFirst = l.triedAt == 0 || l.isFirst && l.repeats
 		l.trial = trial{endsIn: p.Asked + trialRounds, length: l.nextTrial / burstLength, more: l.nextTrial / burstLength}
 		l.triedAt, l.repeats, l.nextTrial = e.now, false, 0
 		e.sendBurst(g)
@@ -142,7 +158,7 @@ func (l *echoLimit) wantsTrial(now mono.Time, skipped uint64) bool {
 	switch {
 	case l.triedAt == 0, l.repeats:
 		return true
-	case skipped > l.excused:
+	case skipped > 0 && !l.isPaced():
 		return l.trials.due(now)
 	}
 	return skipped > 0 && now.Sub(l.triedAt) >= retryLimited
@@ -191,6 +207,9 @@ func isPrefix(answered uint64) bool { return answered&(answered+1) == 0 }
 func (e *Edge) endTrial(g *gnb) {
 	p, l := &g.path, &g.path.limit
 	skipped := max(l.trial.skipped, p.Asked-p.latest)
+	if l.isFirst {
+		l.firstEndedIn = p.Asked + 1
+	}
 	switch {
 	case !isPrefix(l.trial.answered): // a limit would have passed its start, and then nothing. This N3 loses datagrams.
 		l.decide(0)

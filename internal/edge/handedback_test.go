@@ -199,3 +199,24 @@ func TestAPacketIsBilledOnceThoughTheTargetReadsACancelFirst(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4106. The target has gone on without the last state, and so has forgotten the phone that had sent the packet.
+func TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p, sender := r.served(r.a1), r.served(r.b1)
+	send := func(number int) { sender.Send(r.packet(p, sender.Address, p.Address, number, false)) }
+	send(0)
+	r.commandEarly(p, r.b1, 200*ms)
+	r.wait(170 * ms)
+	r.a1.wakesAt = r.Now().Add(31 * ms)
+	send(1)
+	r.wait(28 * ms)
+	r.a.lossy = true
+	r.wait(1500 * ms)
+	r.a.lossy = false
+	r.requireBilledAsHeard(p)
+	r.require(r.a.count(edge.DownlinkPackets) == 2 && r.b.proxyCount("edge_last_states_missed") == 1, "the story is another")
+	billed := r.finalBills()[sender.IMSI][0]
+	r.require(billed == uint64(len(p.down.heard))*88, "the sender is billed for %d bytes, of which %d packets were heard", billed, len(p.down.heard))
+}

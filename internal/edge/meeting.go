@@ -100,7 +100,7 @@ func (e *Edge) useFrontsPath(g *gnb) {
 	if g.use.sent = true; !p.Answers {
 		return
 	}
-	if !p.owes() && p.latest < p.Asked {
+	if !p.owes() && p.latest < p.Asked && !g.shared.paced {
 		p.Asked++
 		e.sendEcho(g, p.sequenceOf(p.Asked))
 	}
@@ -109,7 +109,7 @@ func (e *Edge) useFrontsPath(g *gnb) {
 
 // rounds is what lanes know of the front's path.
 type rounds struct {
-	answers, down                          bool
+	answers, down, paced                   bool
 	before, asked, settled, usedIn, latest uint64
 	numbered, doubted                      uint64
 }
@@ -133,7 +133,7 @@ func (s *Lanes) sharePaths() {
 			s.front.endRoundNow(led)
 		}
 		p := &led.path
-		if is := (rounds{p.Answers, p.down, p.Before, p.Asked, p.Settled, p.usedIn, p.latest, p.numbered, p.doubted}); is != led.shared {
+		if is := (rounds{p.Answers, p.down, p.limit.excused > 0, p.Before, p.Asked, p.Settled, p.usedIn, p.latest, p.numbered, p.doubted}); is != led.shared {
 			led.shared = is
 			for _, l := range s.lanes {
 				s.followPath(l, l.gnbs[i], is)
@@ -147,7 +147,7 @@ func (s *Lanes) followPath(l *lane, g *gnb, led rounds) {
 	p := &g.path
 	settles := p.Settled != led.settled
 	p.Answers, p.Before, p.Asked, p.Settled, p.usedIn, p.latest = led.answers, led.before, led.asked, led.settled, led.usedIn, led.latest
-	p.numbered, p.doubted = led.numbered, led.doubted
+	p.numbered, p.doubted, g.shared = led.numbered, led.doubted, led
 	if settles && (l.proxy.HasPhones() || len(p.former)+len(p.orphans.owners) > 0) {
 		s.rouse(l).forgetSettledTunnels(p)
 	}

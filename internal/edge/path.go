@@ -190,14 +190,17 @@ func (e *Edge) echo(g *gnb) {
 	if l.isOnTrial() && p.Asked >= l.trial.endsIn {
 		e.endTrial(g)
 	}
-	p.Asked++
+	if wait := l.nextAt().Sub(e.now); wait > 0 {
+		e.promptly(&p.prover, wait, func() { e.echo(g) })
+		return
+	}
+	p.Asked, l.askedAt = p.Asked+1, e.now
 	e.answerers.noteRounds(g)
 	e.sendEcho(g, p.sequenceOf(p.Asked))
 	if (p.Asked > 1 || p.Answers) && !p.echoes && (p.used || p.owes() || l.isOnTrial()) || p.down && p.misses > 2*missesAllowed {
 		e.sendStray(g, p.sequenceOf(p.Asked))
 	}
-	// What a limit excuses is counted in requests, so those keep their pace until one is answered.
-	if l.isOnTrial() || l.excused > 0 && p.latest < p.usedIn && !p.down {
+	if l.isOnTrial() {
 		e.askSoon(g)
 	}
 }

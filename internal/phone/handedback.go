@@ -75,6 +75,7 @@ func (p *phone) takeHandedBack(h *HandedBack, body []byte) {
 		if r.keepHandedBack(body); p.state == served {
 			p.tellOfWaiting(h.Network)
 		}
+	case p.cfg.Topology.AnchorOf(h.From) != 0 && (p.flows == nil || p.latestReceiptFrom(h.From) == nil): // it has forgotten the sender, who would not pay
 	case !profile.Service.Data && (!h.Voice || !profile.Service.Voice) || !p.wallet.affords(p, len(h.Packet)):
 	case p.relay.Redeliver(p.index, h):
 		p.countAgain(h)
