@@ -1,0 +1,32 @@
+package known_test
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+)
+
+// Each has 25 UEs for each processor, calls that pause, and edges with several lanes. No bound on a time or a count is judged.
+func TestTheStandardScenariosBreakNoPromise(t *testing.T) {
+	count := min(25*runtime.NumCPU(), 600)
+	for scenario, groups := range map[string]map[string]int{
+		"standard-storm.yaml":   {"gulf": count},
+		"edge-deaths.yaml":      {"gulf": count},
+		"standard-staging.yaml": {"gulf": count, "low": count / 5},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			args := []string{"--set", "expect={sessions.reattached: {max: 0}, addresses.duplicated: {max: 0}, usage.undelivered_bytes: {max: 0}}"}
+			for name, phones := range groups {
+				args = append(args, "--set", fmt.Sprintf("phones.%s.count=%d", name, phones), "--set", fmt.Sprintf("phones.%s.talk=48%%", name))
+			}
+			r := play(t, scenario, nil, args...)
+			if !r.Passed {
+				t.Error(r.Failures)
+			}
+			if p := &r.Promises; r.NR.Handovers == 0 || min(p.SingleOwner.Checked, p.AtomicHandover.Checked, p.UsageExactlyOnce.Checked) < uint64(count) {
+				t.Errorf("too little was judged: %d N2 handovers, and %+v", r.NR.Handovers, p)
+			}
+		})
+	}
+}
