@@ -2,6 +2,7 @@
 package known_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -68,4 +69,27 @@ func TestNoBugsSymptomHidesAWrongAnswer(t *testing.T) {
 	if named, others := divide(r, ofCalls+"|"+ofWaits); !slices.Equal(named, r.Failures[:2]) || !slices.Equal(others, r.Failures[2:]) {
 		t.Errorf("%q pass for symptoms, and %q do not", named, others)
 	}
+}
+
+// only returns the failures that are a bug's symptoms, by the names of their bounds and promises. Any other fails the test.
+func only(t *testing.T, r *check.Report, symptoms string) error {
+	t.Helper()
+	shown, others := divide(r, symptoms)
+	if len(others) > 0 {
+		t.Fatalf("this is not the known bug: %s", strings.Join(others, "; "))
+	}
+	if len(shown) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(shown, "; "))
+}
+
+// onlyLate names the promises whose violations are all deadlines that were missed.
+func onlyLate(r *check.Report) (names []string) {
+	for _, p := range r.Promises.All() {
+		if p.Late > 0 && p.Late == p.Violations {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }

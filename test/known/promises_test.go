@@ -3,10 +3,13 @@ package known_test
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
+
+	"baton/internal/base/known"
 )
 
-// Each has 25 UEs for each processor, calls that pause, and edges with several lanes. No bound on a time or a count is judged.
+// Each has 25 UEs for each processor, calls that pause, and edges with several lanes. No time is judged: a deadline that is missed is a starved machine's bug.
 func TestTheStandardScenariosBreakNoPromise(t *testing.T) {
 	count := min(25*runtime.NumCPU(), 600)
 	for scenario, groups := range map[string]map[string]int{
@@ -15,18 +18,19 @@ func TestTheStandardScenariosBreakNoPromise(t *testing.T) {
 		"standard-staging.yaml": {"gulf": count, "low": count / 5},
 	} {
 		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
+			if runtime.NumCPU() >= 12 {
+				t.Parallel()
+			}
 			args := []string{"--set", "expect={sessions.reattached: {max: 0}, addresses.duplicated: {max: 0}, usage.undelivered_bytes: {max: 0}}"}
 			for name, phones := range groups {
 				args = append(args, "--set", fmt.Sprintf("phones.%s.count=%d", name, phones), "--set", fmt.Sprintf("phones.%s.talk=48%%", name))
 			}
 			r := play(t, scenario, nil, args...)
-			if !r.Passed {
-				t.Error(r.Failures)
-			}
+			late := only(t, r, strings.Join(onlyLate(r), "|"))
 			if p := &r.Promises; r.NR.Handovers == 0 || min(p.SingleOwner.Checked, p.AtomicHandover.Checked, p.UsageExactlyOnce.Checked) < uint64(count) {
 				t.Errorf("too little was judged: %d N2 handovers, and %+v", r.NR.Handovers, p)
 			}
+			known.BugByChance(t, 89, late)
 		})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton/internal/base/known"
-	"baton/internal/verify/lab/check"
 )
 
 func needProcessors(t *testing.T, processors int) {
@@ -43,10 +42,7 @@ func keepTo(t *testing.T, processors int) {
 func TestKnownAStarvedFederationBreaksNoPromise(t *testing.T) {
 	keepTo(t, 8)
 	r := play(t, "overload-ends.yaml", nil)
-	if r.Sessions.Reattached > 0 || r.Prepaid.OverspentBytes > 0 { // these would break the same two promises, but are no mere wait
-		t.Errorf("%d sessions were lost, and %d bytes overspent", r.Sessions.Reattached, r.Prepaid.OverspentBytes)
-	}
-	known.BugByChance(t, 89, only(t, r, ofCalls+"|"+ofWaits+"|atomic_handover|revocation"))
+	known.BugByChance(t, 89, only(t, r, strings.Join(append(onlyLate(r), ofCalls, ofWaits), "|")))
 }
 
 // The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.
@@ -66,17 +62,4 @@ func TestKnownThePeakDropsNoCall(t *testing.T) {
 func TestKnownAThinTargetAndADisasterMeetTheirBounds(t *testing.T) {
 	needProcessors(t, 32)
 	known.BugByChance(t, 95, errors.Join(only(t, play(t, "thin-target.yaml", nil), ofCalls), only(t, play(t, "disaster.yaml", nil), ofCalls)))
-}
-
-// only returns the failures that are a bug's symptoms, by the names of their bounds and promises. Any other fails the test.
-func only(t *testing.T, r *check.Report, symptoms string) error {
-	t.Helper()
-	shown, others := divide(r, symptoms)
-	if len(others) > 0 {
-		t.Fatalf("this is not the known bug: %s", strings.Join(others, "; "))
-	}
-	if len(shown) == 0 {
-		return nil
-	}
-	return errors.New(strings.Join(shown, "; "))
 }

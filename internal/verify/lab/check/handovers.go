@@ -110,6 +110,7 @@ func (l *life) judgeHandovers() {
 		case t.lost && entitled && right.Until >= t.Until && t.length() < session.AddressLifetime:
 			l.fail(promise, t.From, "its session was lost on leaving %s", from)
 		case stuck.length() > limbo:
+			promise.Late++
 			l.fail(promise, stuck.From, "after it left %s, nobody served it for %v although its owner was working and covered it", from, stuck.length())
 		}
 	}

@@ -81,6 +81,7 @@ func (l *life) judgeDelay(a *history.Action) (failed bool) {
 	}
 	failed = overdue.length() > revocationLimit
 	if failed {
+		promise.Late++
 		l.fail(promise, overdue.Until, "the %v of %.3f s had not taken effect after %v with its owner in reach", a.Kind, seconds(a.Requested), overdue.length())
 	}
 	if failed || reachable.spans(period{a.Requested, effect}) {

@@ -218,6 +218,7 @@ func (p *Promise) fail(describe func() string) {
 func (p *Promise) merge(o *Promise) {
 	p.Checked += o.Checked
 	p.Violations += o.Violations
+	p.Late += o.Late
 	p.Examples = append(p.Examples, o.Examples...)
 	slices.Sort(p.Examples) // so that the order of merging does not matter
 	p.Examples = p.Examples[:min(len(p.Examples), maxExamples)]
