@@ -64,8 +64,9 @@ func (c *session) deliver(ctx context.Context) error {
 		}
 		at.readAt = time.Now()
 		c.awaitSubmits(letters)
+		wide := widened(letters)
 		for i := range letters {
-			for _, m := range messagesOf(&letters[i]) {
+			for _, m := range messagesOf(&letters[i], wide) {
 				at.queue = append(at.queue, delivery{letter: letters[i].Number, isReport: letters[i].Report != nil, message: &m})
 			}
 			at.queue = append(at.queue, delivery{letter: letters[i].Number, done: true, unsettled: true})
@@ -167,9 +168,9 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 	}
 }
 
-// encode leaves out the optional parameters for a client that has none.
+// encode leaves out the optional parameters for a client that has none, unless they are the text.
 func (c *session) encode(m message) []byte {
-	if c.version < version34 {
+	if c.version < version34 && m.option(tagPayload) == nil {
 		m.options = nil
 	}
 	return m.bytes()

@@ -77,15 +77,20 @@ func FuzzSubmit(f *testing.F) {
 // home is an API that refuses texts from 666.
 type home struct {
 	sync.Mutex
-	saved    []string
-	letters  []model.Letter
-	taken    chan string
-	rejected []string
-	failures int  // of TakeLetters, that are yet to come
-	level4   bool // it cannot save a rejection
+	saved      []string
+	letters    []model.Letter
+	taken      chan string
+	rejected   []string
+	failures   int // of TakeLetters, that are yet to come
+	stuckAfter time.Duration
+	asked      chan struct{} // if it is set, each SendTexts says so there, and waits for h's lock
+	level4     bool          // it cannot save a rejection
 }
 
 func (h *home) SendTexts(_ context.Context, _ string, texts []model.Text) (ids []string, _ error) {
+	if h.asked != nil {
+		h.asked <- struct{}{}
+	}
 	h.Lock()
 	defer h.Unlock()
 	if slices.ContainsFunc(texts, func(t model.Text) bool { return t.From == "666" }) {
@@ -145,7 +150,7 @@ func serve(t *testing.T, h *home) (dial func() esme) {
 	}
 	done := make(chan error)
 	go func() {
-		done <- (&Server{API: h, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0)}).Serve(t.Context(), listener)
+		done <- (&Server{API: h, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), stuckAfter: h.stuckAfter}).Serve(t.Context(), listener)
 	}()
 	t.Cleanup(func() {
 		if err := <-done; err != nil {
@@ -260,5 +265,28 @@ func TestAClientOfVersion33IsSentNoOptionalParameters(t *testing.T) {
 		if !m.read(e.expect(deliverSM, statusOK).body) || len(m.options) != want || (string(bound) == "baton\x00") != (want == 0) {
 			t.Errorf("version %#x is answered %q, and sent %+v", version, bound, m.options)
 		}
+	}
+}
+
+// Bug 4258. Its client would give up on an answer, and send the text again.
+func TestASubmitBehindAStuckRequestIsRefusedForNow(t *testing.T) {
+	h := &home{stuckAfter: time.Millisecond, asked: make(chan struct{}, 2)}
+	e := serve(t, h)().bind(bindTransmitter, "secret", statusOK)
+	submit := func(body string) {
+		e.send(pdu{command: submitSM, body: (&message{destination: address{text: "1"}, data: []byte(body)}).bytes()})
+	}
+	h.Lock()
+	submit("1")
+	<-h.asked
+	submit("2")
+	e.expect(submitSM|answerBit, queueFull)
+	e.send(pdu{command: unbind})
+	h.Unlock()
+	e.expect(submitSM|answerBit, statusOK)
+	e.expect(unbind|answerBit, statusOK)
+	h.Lock()
+	defer h.Unlock()
+	if !slices.Equal(h.saved, []string{"1"}) {
+		t.Errorf("%q were saved", h.saved)
 	}
 }
