@@ -56,11 +56,7 @@ func (h *holding) suspect() bool { return h.MaybeDoubled && (!h.Deleted || h.mad
 // survey asks a shard which of the items' subscribers it has, and notes what earlier attempts have done there.
 func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, withDeleted bool) (held []holding, err error) {
 	get := admin.GetSubscribers{IMSIs: pick(items, b.imsi), WithDeleted: withDeleted}
-	asked := time.Now()
-	got, err := ask(ctx, b.server, shard, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Get: get})
-	if b.repeat.precedesRestore(asked, &got) {
-		return nil, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
-	}
+	got, err := b.server.surveyFor(ctx, b.repeat, shard, get)
 	b.noteDone(shard, &got)
 	b.noteReferrals(shard, items, &got)
 	if got.Adopted && b.repeat.key != "" {
@@ -85,12 +81,22 @@ func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, 
 	return held, err
 }
 
+// surveyFor refuses a repeat from before a restore.
+func (s *server) surveyFor(ctx context.Context, r repeat, shard session.ShardID, get admin.GetSubscribers) (admin.Surveyed, error) {
+	asked := time.Now()
+	got, err := ask(ctx, s, shard, admin.Survey{Key: r.key, Age: r.age(), Get: get})
+	if r.precedesRestore(asked, &got) {
+		return admin.Surveyed{}, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
+	}
+	return got, err
+}
+
 // refuseRepeatFromBeforeRestore precedes a change that is no batch. It makes a survey of nobody.
 func (s *server) refuseRepeatFromBeforeRestore(ctx context.Context, shard session.ShardID) error {
 	if repeatOf(ctx).firstSent.IsZero() {
 		return nil
 	}
-	_, err := s.newBatch(ctx, 0, nil).survey(ctx, shard, nil, false)
+	_, err := s.surveyFor(ctx, repeatOf(ctx), shard, admin.GetSubscribers{})
 	return err
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -14,10 +15,12 @@ import (
 
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/node"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 )
 
 // newRealFixture runs two ground cores of one node each, in this process.
@@ -111,4 +114,27 @@ func TestAnotherIfVersionIsAnotherRequest(t *testing.T) {
 	if repeatOf(forBody(ctx, &first)).key == repeatOf(forBody(ctx, &second)).key {
 		t.Error("the two have one key")
 	}
+}
+
+// adopter is a home that has lately taken over subscribers from another.
+type adopter struct{ *homes }
+
+func (a adopter) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
+	answer, err := a.homes.Call(ctx, shard, request)
+	if surveyed, ok := answer.(admin.Surveyed); ok {
+		surveyed.Adopted = true
+		return surveyed, err
+	}
+	return answer, err
+}
+
+// Bug 4253.
+func TestAChangeThatIsNoBatchOutlastsAMoveToTheFirstHome(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.server.node = adopter{f.homes}
+	ctx, err := withRepeat(t.Context(), "admin", http.Header{model.RepeatHeader: {"key"}, model.AgeHeader: {"0"}})
+	if must(t, err); repeatOf(ctx).firstSent.IsZero() {
+		t.Fatal("the request has no age")
+	}
+	must(t, f.server.refuseRepeatFromBeforeRestore(ctx, f.topology.Homes[0]))
 }
