@@ -92,6 +92,9 @@ func (f *File) IMSDomain() string {
 	return fmt.Sprintf("ims.mnc%03s.mcc%s.3gppnetwork.org", f.MNC, f.MCC)
 }
 
+// OriginHost returns a node's name in Diameter.
+func (t *Topology) OriginHost(id session.NodeID) string { return t.NodeName(id) + "." + t.IMSDomain() }
+
 func (d *Diameter) empty() bool { return len(d.Listen) == 0 && len(d.Peers) == 0 }
 
 func (t *Topology) checkDiameter() error {

@@ -195,7 +195,7 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 			return false, err
 		}
 	}
-	certified, err := certify(dir, NodeDir(dir, name), c.To.Node(id).API, credential)
+	certified, err := certify(dir, NodeDir(dir, name), c.To.Node(id).API, c.To.OriginHost(id), credential)
 	return written || certified, err
 }
 

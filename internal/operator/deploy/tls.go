@@ -78,7 +78,8 @@ func RenewAPIAuthority(dir string) (ends time.Time, renewed bool, err error) {
 }
 
 // certify issues a node's TLS certificate if its API needs one, and it has none or an outdated one.
-func certify(dir, nodeDir, api string, credential federation.Credential) (issued bool, err error) {
+// A Diameter peer checks it for the node's Origin-Host.
+func certify(dir, nodeDir, api, originHost string, credential federation.Credential) (issued bool, err error) {
 	certificate := filepath.Join(nodeDir, access.CertificateFile)
 	if api == "" {
 		return false, nil
@@ -95,11 +96,12 @@ func certify(dir, nodeDir, api string, credential federation.Credential) (issued
 		Subject:     pkix.Name{CommonName: credential.Node, SerialNumber: fmt.Sprint(credential.Serial)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		DNSNames:    []string{originHost},
 	}
 	if ip := net.ParseIP(endpoint.Host); ip != nil {
 		template.IPAddresses = []net.IP{ip}
 	} else {
-		template.DNSNames = []string{endpoint.Host}
+		template.DNSNames = append(template.DNSNames, endpoint.Host)
 	}
 	return true, issue(certificate, filepath.Join(nodeDir, access.KeyFile), &authority, template)
 }

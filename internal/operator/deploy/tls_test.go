@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"crypto/tls"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,4 +35,16 @@ func TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit(t *testing.T) {
 	enrol("a damaged", 1)
 	must(t, os.WriteFile(key, earlier, 0o600))
 	enrol("another", 1)
+}
+
+// Bug 4256.
+func TestANodesCertificateHasItsNameInDiameter(t *testing.T) {
+	dir, from := create(t, DefaultLayout())
+	to := edited(t, from, func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0].API = "192.0.2.1:7000" })
+	_, err := Enrol(dir, Change{From: from, To: to})
+	must(t, err)
+	nodeDir := NodeDir(dir, "ground-1.0.0")
+	pair, err := tls.LoadX509KeyPair(filepath.Join(nodeDir, access.CertificateFile), filepath.Join(nodeDir, access.KeyFile))
+	must(t, err)
+	must(t, errors.Join(pair.Leaf.VerifyHostname("192.0.2.1"), pair.Leaf.VerifyHostname("ground-1.0.0.ims.mnc001.mcc001.3gppnetwork.org")))
 }

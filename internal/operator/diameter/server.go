@@ -76,7 +76,7 @@ type Server struct {
 func NewServer(cfg Config) *Server {
 	t := cfg.Topology()
 	s := &Server{
-		cfg: cfg, realm: t.IMSDomain(), host: t.NodeName(cfg.Self) + "." + t.IMSDomain(), refusals: rate.Sometimes{First: 8, Interval: time.Second},
+		cfg: cfg, realm: t.IMSDomain(), host: t.OriginHost(cfg.Self), refusals: rate.Sometimes{First: 8, Interval: time.Second},
 		peers: map[string]*Peer{}, greeting: map[netip.Addr]int{},
 	}
 	s.endToEnd.Store(uint32(time.Now().Unix()) << 20) // RFC 6733 3

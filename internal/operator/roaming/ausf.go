@@ -222,8 +222,6 @@ func refusal(status int, body []byte) error {
 	switch problem.Cause {
 	case "USER_NOT_FOUND", "AUTHENTICATION_REJECTED", "INVALID_HN_PUBLIC_KEY_IDENTIFIER", "INVALID_SCHEME_OUTPUT", "UNSUPPORTED_PROTECTION_SCHEME":
 		return errRefused
-	case "AV_GENERATION_PROBLEM", "CONTEXT_NOT_FOUND":
-		return errNotNow
 	}
 	return fmt.Errorf("its AUSF answers %d %.40q", status, problem.Cause)
 }

@@ -157,7 +157,8 @@ func TestOnlyWhatAnOperatorMustMendRaisesAWarning(t *testing.T) {
 		cause         session.Cause
 	}{
 		{404, `{"cause": "USER_NOT_FOUND"}`, "none", session.CauseUnknownSubscriber},
-		{500, `{"cause": "AV_GENERATION_PROBLEM"}`, "none", session.CauseHomeBusy},
+		{500, `{"cause": "AV_GENERATION_PROBLEM"}`, "AV_GENERATION_PROBLEM", session.CauseHomeBusy}, // bug 4254
+		{404, `{"cause": "CONTEXT_NOT_FOUND"}`, "CONTEXT_NOT_FOUND", session.CauseHomeBusy},
 		{403, `{"cause": "SERVING_NETWORK_NOT_AUTHORIZED"}`, "SERVING_NETWORK_NOT_AUTHORIZED", session.CauseHomeBusy},
 		{404, `<html>`, "answers 404", session.CauseHomeBusy},
 		{307, ``, "answers 307", session.CauseHomeBusy},

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/operator/api/model"
@@ -27,7 +28,9 @@ const (
 	postsAtOnce = 8
 	postLimit   = 15 * time.Second
 	longestWait = 2 * time.Minute
-	answerBytes = 64 << 10
+	// longestRetryAfter keeps one wrong header from silencing the job for good.
+	longestRetryAfter = 24 * time.Hour
+	answerBytes       = 64 << 10
 )
 
 // Sender posts to one receiver.
@@ -35,10 +38,11 @@ type Sender struct {
 	// Drop, unless it is nil, is given each notice that the receiver refuses. If it returns nil, that notice is given up for good.
 	Drop func(n *model.Notice, why error) error
 
-	refused map[string]refusal // in the last round, by id
-	url     string
-	key     []byte
-	client  *http.Client
+	refused   map[string]refusal // in the last round, by id
+	longLimit atomic.Pointer[slowDown]
+	url       string
+	key       []byte
+	client    *http.Client
 }
 
 // NewSender takes a secret in base64, with or without whsec_ before it.
@@ -64,26 +68,43 @@ type refusal struct {
 	at time.Time
 }
 
-// slowDown is a 429, with the wait that the receiver asks for.
+// slowDown is a 429, with the end of the wait that the receiver asks for.
 type slowDown struct {
 	error
-	wait time.Duration
+	until time.Time
 }
 
-// postInTurn is post that waits out a rate limit, for up to longestWait.
+// postInTurn is post that waits out a rate limit, for up to longestWait. A longer one fails every post until it ends.
 func (s *Sender) postInTurn(ctx context.Context, n *model.Notice) error {
 	for began := time.Now(); ; {
+		if limit := s.longLimit.Load(); limit != nil && time.Now().Before(limit.until) {
+			return limit.error
+		}
 		err := s.post(ctx, n)
 		limit, limited := errors.AsType[slowDown](err)
-		if !limited || time.Since(began)+limit.wait > longestWait {
+		if !limited {
+			return err
+		}
+		if limit.until.Sub(began) > longestWait {
+			s.longLimit.Store(&limit)
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return err
-		case <-time.After(limit.wait):
+		case <-time.After(time.Until(limit.until)):
 		}
 	}
+}
+
+// retryAfter reads seconds or a date (RFC 9110 10.2.3).
+func retryAfter(header string) time.Duration {
+	seconds, _ := strconv.ParseUint(header, 10, 32) // zero if it is neither
+	wait := time.Duration(seconds) * time.Second
+	if date, err := http.ParseTime(header); err == nil {
+		wait = time.Until(date)
+	}
+	return min(max(wait, time.Second), longestRetryAfter)
 }
 
 // verdict returns nil if the receiver has taken the notice.
@@ -93,8 +114,7 @@ func verdict(n *model.Notice, answer *http.Response) error {
 	case status/100 == 2:
 		return nil
 	case status == http.StatusTooManyRequests:
-		seconds, _ := strconv.ParseUint(answer.Header.Get("Retry-After"), 10, 16) // zero if it gives none, or a date
-		return slowDown{err, time.Duration(max(seconds, 1)) * time.Second}
+		return slowDown{err, time.Now().Add(retryAfter(answer.Header.Get("Retry-After")))}
 	case status/100 == 4 && status != http.StatusRequestTimeout:
 		return refusal{err, time.Now()}
 	}

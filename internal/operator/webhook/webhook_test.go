@@ -28,9 +28,10 @@ type site struct {
 	first    uint64
 	waiting  []model.Notice
 
-	mu     sync.Mutex
-	answer func(id int) int
-	posts  int
+	mu         sync.Mutex
+	answer     func(id int) int
+	posts      int
+	retryAfter string
 }
 
 func newSite(t *testing.T, at level.Level, answer func(id int) int) *site {
@@ -69,6 +70,7 @@ func (s *site) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.posts++
 	id, err := strconv.Atoi(r.Header.Get("Webhook-Id"))
 	w := httptest.NewRecorder()
+	w.Header().Set("Retry-After", s.retryAfter)
 	w.WriteHeader(s.answer(id))
 	return w.Result(), err
 }
@@ -137,4 +139,25 @@ func TestRefusedNoticesAreDroppedOnceTheyAreReported(t *testing.T) {
 		return nil
 	}
 	s.delivers(t, 598, 1)
+}
+
+// Bug 4255.
+func TestALongRetryAfterOutlastsItsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, header := range []func() string{
+			func() string { return "300" },
+			func() string { return time.Now().Add(5 * time.Minute).UTC().Format(http.TimeFormat) },
+		} {
+			s := newSite(t, level.Newest, failsBelow(600, http.StatusTooManyRequests))
+			s.retryAfter = header()
+			s.delivers(t, 0, 600)
+			s.answer, s.posts = failsBelow(0, 0), 0
+			time.Sleep(4 * time.Minute)
+			if s.delivers(t, 0, 600); s.posts > 0 {
+				t.Errorf("it made %d posts before %s", s.posts, s.retryAfter)
+			}
+			time.Sleep(time.Minute)
+			s.delivers(t, 600, 0)
+		}
+	})
 }
