@@ -3,6 +3,7 @@
 //
 //	hold.go    a process's share in the sockets of a keeper
 //	keeper.go  the small process that holds sockets between two of the edge's
+//	standin.go what that does meanwhile
 //	tape.go    the last N2 packets, which a successor reads again
 //	n3tape.go  and what was last read on N3
 //	link.go    addresses that belong to no machine, and the routes that bring their packets in
@@ -19,6 +20,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -179,8 +182,10 @@ func (s *Set) openN2(c Config) (err error) {
 		return err
 	}
 	s.n2 = sctp.Adopt(c.N2, s.n2Hold.sockets[1:])
-	s.tape, err = openTape(s.n2Hold.sockets[0])
-	return err
+	if s.tape, err = openTape(s.n2Hold.sockets[0]); err != nil {
+		return errors.Join(err, unix.Close(s.n2Hold.sockets[0]))
+	}
+	return nil
 }
 
 // overhear tapes what the gNBs send to the active member, where this one hears that too.
@@ -256,6 +261,9 @@ func (s *Set) ReadN2(now mono.Time, most int, take sctp.Take) (more bool) {
 
 // SendN2 sends an SCTP packet. Any goroutine may call it, until Close.
 func (s *Set) SendN2(way netip.AddrPort, packet []byte) { s.n2.Send(way, packet) }
+
+// SetTags takes assoc.Endpoint.AppendTags now and then, in case this process should die.
+func (s *Set) SetTags(list []byte) { s.tape.setTags(list) }
 
 // Parting says what is to become of N2 if no other process of the edge's is left on this machine.
 type Parting struct {

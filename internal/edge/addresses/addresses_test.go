@@ -192,6 +192,51 @@ func TestN2IsHeldBetweenTwoProcessesAndShutDownAfterTheLast(t *testing.T) {
 	}
 }
 
+// Bug 4040.
+func TestAKeeperAnswersHeartbeatsAndKeepsWhatItHasRead(t *testing.T) {
+	t.Parallel()
+	c, store := onLoopback(Alone, 9899), records.Open(new(records.Heap))
+	first := open(t, c)
+	first.takeOver(store)
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	first.must(err)
+	defer func() { first.must(socket.Close()) }()
+	now := mono.Time(time.Hour) // the gNB's, which moves only when this test says so
+	gnb := assoc.NewEndpoint(now, 1, [32]byte{2}, time.Second)
+	association := gnb.Dial(now, c.N2.AddrPort, c.N2.UDPPort)
+	exchange := func() (answers int) {
+		gnb.Flush(now, socket.Send)
+		socket.Flush()
+		for _, d := range socket.Read(0, mono.Now().Add(10*time.Millisecond)) {
+			gnb.Receive(now, d.From, d.Data, nil)
+			answers++
+		}
+		return answers
+	}
+	first.until("the gNB has its association", func() bool { return exchange() == 0 && association.IsOpen() })
+	first.SetTags(first.endpoint.AppendTags(nil))
+	first.close(Parting{Awaited: true})
+
+	first.must(association.Write(sctp.Message{Data: []byte("said once")}))
+	exchange()
+	for range 15 { // ten heartbeats with no answer would end it
+		for range 2 { // it probes in the second turn after an answer
+			now = now.Add(100 * time.Millisecond)
+			gnb.Flush(now, socket.Send)
+		}
+		for giveUp := mono.Now().Add(KeptFor); exchange() == 0; {
+			if mono.Now() > giveUp {
+				t.Fatal("a heartbeat has no answer")
+			}
+		}
+	}
+	second := open(t, c)
+	second.takeOver(store)
+	if second.expect("said once"); !association.IsOpen() {
+		t.Errorf("the association has ended: %v", association.Err())
+	}
+}
+
 func TestWhatComesBetweenTwoProcessesWaitsAndWhatWasJustReadIsReadAgain(t *testing.T) {
 	c := onLoopback(Alone, 9899)
 	gnb, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))

@@ -19,7 +19,7 @@ import (
 )
 
 // A kernel answers a packet for a closed socket with ABORT or ICMP, and either ends a gNB's association. So a second process, the
-// keeper, holds N2's sockets. It reads nothing: packets wait there for the edge's next process, to which it hands the sockets.
+// keeper, holds N2's sockets. Packets wait there for the edge's next process, to which it hands the sockets.
 
 const (
 	// KeeperCommand is the argument with which this program must run Keep.
@@ -88,15 +88,16 @@ func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn,
 	}
 	go watch(first)
 	var abandoned <-chan struct{}
-	var closeBell func()
+	var closeBell, stopStandingIn func()
 	for holders := 1; ; {
 		select {
 		case holder := <-arrivals:
-			_ = sendSockets(holder, door, sockets) // if it has gone, watch says so
 			if holders++; holders == 1 {
 				_ = last.holder.Close() // it has left
 				closeBell()
+				stopStandingIn()
 			}
+			_ = sendSockets(holder, door, sockets) // if it has gone, watch says so
 			abandoned = nil
 			go watch(holder)
 		case last = <-departures:
@@ -107,9 +108,10 @@ func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn,
 			} else {
 				awaited, cancel := context.WithCancel(ctx)
 				time.AfterFunc(KeptFor, cancel)
-				abandoned, closeBell = awaited.Done(), openBell(arguments, cancel)
+				abandoned, closeBell, stopStandingIn = awaited.Done(), openBell(arguments, cancel), standIn(arguments, sockets)
 			}
 		case <-abandoned:
+			stopStandingIn()
 			return last
 		}
 	}
@@ -142,14 +144,18 @@ func ringBell(arguments []string) bool {
 	return err == nil && bell.Close() == nil
 }
 
-// shutDown ends the associations of an edge that has stopped for good.
-func shutDown(arguments []string, sockets []int, outline []byte) error {
-	var at sctp.Address
+// addressIn returns N2's, from a keeper's arguments.
+func addressIn(arguments []string) (at sctp.Address, err error) {
 	var address string
-	_, err := fmt.Sscan(arguments[0]+" "+arguments[1], &address, &at.UDPPort)
-	if err == nil {
+	if _, err = fmt.Sscan(strings.Join(arguments, " "), &address, &at.UDPPort); err == nil {
 		at.AddrPort, err = netip.ParseAddrPort(address)
 	}
+	return at, err
+}
+
+// shutDown ends the associations of an edge that has stopped for good.
+func shutDown(arguments []string, sockets []int, outline []byte) error {
+	at, err := addressIn(arguments)
 	endpoint := assoc.ShutdownOutline(mono.Now(), outline)
 	if err != nil || endpoint == nil {
 		return err

@@ -18,6 +18,8 @@ import (
 //	side:  bytes used(4) unused(4) entries
 //	entry: time(8) address(4) port(2) length(2) packet
 //
+// After the sides come the associations' tags, behind their length(4), for a keeper that stands in.
+//
 // A member that wakes from a pause may write beside its successor. That only garbles packets, which their checksums show.
 type tape struct {
 	file   int
@@ -28,6 +30,8 @@ const (
 	// A side holds half a second of a storm of handovers.
 	sideBytes               = 1 << 20
 	sideHeader, entryHeader = 8, 16
+	// That is room for over 5,000 paths.
+	tagsAt, tagsHeader, tapeBytes = 2 * sideBytes, 4, 2*sideBytes + 64<<10
 	// After replayedFor a gNB has repeated a packet by itself.
 	replayedFor = time.Second
 )
@@ -35,29 +39,37 @@ const (
 var native = binary.NativeEndian
 
 func newTapeFile() (int, error) {
-	file, err := unix.MemfdCreate("baton-n2", unix.MFD_CLOEXEC)
-	if err != nil {
-		return -1, err
-	}
-	if err := unix.Fallocate(file, 0, 0, 2*sideBytes); err != nil {
-		return -1, errors.Join(err, unix.Close(file))
-	}
-	return file, nil
+	return unix.MemfdCreate("baton-n2", unix.MFD_CLOEXEC)
 }
 
 func openTape(file int) (*tape, error) {
-	memory, err := unix.Mmap(file, 0, 2*sideBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	if err := unix.Fallocate(file, 0, 0, tapeBytes); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(file, 0, tapeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(file))
+		return nil, err
 	}
 	return &tape{file, memory}, nil
 }
 
-func (t *tape) close() error { return errors.Join(unix.Munmap(t.memory), unix.Close(t.file)) }
+func (t *tape) unmap() error { return unix.Munmap(t.memory) }
+
+func (t *tape) close() error { return errors.Join(t.unmap(), unix.Close(t.file)) }
+
+// setTags may be cut off. A peer ignores an answer with a wrong tag.
+func (t *tape) setTags(list []byte) {
+	native.PutUint32(t.memory[tagsAt:], uint32(copy(t.memory[tagsAt+tagsHeader:], list)))
+}
+
+func (t *tape) tags() []byte {
+	room := t.memory[tagsAt+tagsHeader:]
+	return room[:min(int(native.Uint32(t.memory[tagsAt:])), len(room))]
+}
 
 // sides tells them by the times of their first entries.
 func (t *tape) sides() (older, newer []byte) {
-	older, newer = t.memory[:sideBytes], t.memory[sideBytes:]
+	older, newer = t.memory[:sideBytes], t.memory[sideBytes:tagsAt]
 	if native.Uint64(older[sideHeader:]) > native.Uint64(newer[sideHeader:]) {
 		return newer, older
 	}

@@ -147,6 +147,9 @@ func (f *Front) Flush(now mono.Time) (packets Batch, dueAt mono.Time) {
 	return packets, dueAt
 }
 
+// Tags returns what assoc.AnswerHeartbeat needs.
+func (f *Front) Tags() []byte { return f.endpoint.AppendTags(nil) }
+
 // Outline returns what assoc.ShutdownOutline needs to end the associations, should no successor come. It follows a Flush.
 func (f *Front) Outline() []byte { return f.endpoint.Outline() }
 
