@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"path/filepath"
@@ -150,6 +151,19 @@ func TestAPairsMirrorMayBeRestartedFirstInFrontOfAnotherCore(t *testing.T) {
 	s.ok("restart", active)
 	s.paired()
 	s.shows(`edge-1.0.0 +plane-2 +up`)
+}
+
+// Bug 4135.
+func TestDownSaysThatASupervisorStillRunsAnEdge(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.initWithEdges(1, 1)
+	t.Cleanup(func() { s.ok("down") })
+	edge := s.topology().Node(s.topology().Edges()[0])
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(edge.Bound())) // as the supervisor's process has
+	must(t, err)
+	s.says(1, "edge-1.0.0 still runs, under a supervisor", "down")
+	must(t, socket.Close())
 }
 
 func TestAnEdgeIsGivenAMirrorAndLosesIt(t *testing.T) {

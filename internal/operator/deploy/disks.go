@@ -71,9 +71,9 @@ func (m *Machine) checkDisk(id session.NodeID) error {
 	return nil
 }
 
-// Supervised reports whether a node runs on this machine, on a disk that no command would give it.
+// Supervised reports whether a node runs on this machine, on a disk that no command would give it. An edge has no disk.
 func (m *Machine) Supervised(id session.NodeID) bool {
-	return m.Has(id) && !m.Runs(id) && m.checkDisk(id) != nil && m.checkPorts(id) != nil
+	return m.Has(id) && !m.Runs(id) && (m.isEdge(id) || m.checkDisk(id) != nil) && m.checkPorts(id) != nil
 }
 
 // Keeps reports whether a node is this directory's to start unasked: it has run from here, has been moved here, or is new.

@@ -52,7 +52,7 @@ func (found Releases) note(id session.NodeID, release level.Release) {
 // MustUpgrade lists the nodes, gateways and edges that may run again, and so must speak a level before it is raised.
 func MustUpgrade(t *federation.Topology) (nodes []session.NodeID) {
 	for _, id := range t.Nodes() {
-		if !t.Revoked(id) && !t.Node(id).Retire {
+		if !t.Revoked(id) && !t.Node(id).Retire && (!t.Is(id.Core(), federation.Edge) || t.IsMember(id)) {
 			nodes = append(nodes, id)
 		}
 	}
