@@ -1,10 +1,12 @@
 package pair_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/pair/pairtest"
 )
@@ -70,6 +72,22 @@ func TestALossyMirrorTakesNothingOver(t *testing.T) {
 			t.Errorf("beside a member that loses %v, there were %d takeovers", ofActive, y.lineages[0].successors)
 		}
 	}
+}
+
+func TestKnownAMemberThatGoesDeafJustAfterItsClaimKeepsTheEdge(t *testing.T) {
+	y := settledToy(t, 2)
+	active, mirror := y.awaitPair(ms)
+	for mirror.Pause(40 * ms); !active.Member().Claims(); {
+		y.run(20 * time.Microsecond)
+	}
+	active.Deafen(2 * time.Second)
+	var wrong error
+	if y.run(time.Second); !mirror.Role().Serves() {
+		wrong = fmt.Errorf("the sound member is %v", mirror.Role())
+	}
+	y.run(1100 * ms)
+	y.requireUnharmed(2100 * ms)
+	known.Bug(t, 4137, wrong)
 }
 
 // Bug 4046.

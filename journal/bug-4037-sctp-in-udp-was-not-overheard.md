@@ -1,0 +1,13 @@
+# Bug 4037: with SCTP in UDP, a takeover dropped calls in mid-handover
+
+**Found by** a model tester of pairs on two machines.
+
+**Cause.** The mirror overheard N2 only in IP. In UDP, what the dead member had taken was repeated only after a second.
+
+**Fix.** N2 has the flooded MAC address in UDP too. The kernel drops such frames, so a packet socket reads them, beside the UDP socket that still sends. The keeper's name and the order of its sockets are such that either release can take over the other's.
+
+A multicast MAC address would have reached the UDP socket by itself, but some routers refuse one in ARP.
+
+**Cost.** N2 is flooded on the link in UDP too, and each turn makes one more system call. A member with no mirror that is upgraded in place keeps its old socket, and is overheard from its next yield on.
+
+**Test.** `TestAMirrorOverhearsSCTPInUDP`.
