@@ -11,7 +11,7 @@
 | Record how far the turn had read, and play the rest again whole | Exact for refusals and forwarded packets too, but a record in every turn. |
 | **Have the kernel write the batch into shared memory** | Chosen. It is there from the moment that it leaves the socket, which also closes 4100. |
 
-Each member then moves a trace of each answer, refusal and forwarded packet to a ring. A successor reads both members' before its own socket, and looks at the other's before each batch. An answer does no harm twice. A refusal or a forwarded packet of the last 200 ms may have been acted on or not, so that UE's unproven bytes come off the bill.
+Each member then moves a trace of each answer, refusal and forwarded packet to a ring. A successor reads both members' before its own socket, and looks at the other's before each batch. An answer does no harm twice. A refusal or a forwarded packet of the last 2 s may have been acted on or not, so that UE's unproven bytes come off the bill.
 
 **Cost.** Half a megabyte of shared memory for each member, and what its batches touch. It works only where the members share their sockets. On a link the answers are lost with the machine, and their packets go unbilled.
 

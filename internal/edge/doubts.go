@@ -121,6 +121,8 @@ func (s *Lanes) Overheard(now mono.Time, t gtpu.Trace) {
 		e := s.rouse(s.laneNamed(t.Number))
 		if c := e.withTunnel(tunnel.TEID); c != nil && c.gnb.ID == g.ID {
 			e.writeOffLeaver(c)
+		} else {
+			e.writeOffFormer(e.findGNB(n2.GNBID(g.ID)))
 		}
 	case t.Number>>16 == strayTEIDs && !s.front.hasDownlink(tunnel):
 		s.front.strayRefused(g, tunnel.TEID)

@@ -235,3 +235,23 @@ func TestAForwardedBufferThatATakeoverLosesIsNotBilled(t *testing.T) {
 	r.b.resume()
 	known.Bug(t, 4105, r.overbilled(p))
 }
+
+// Bug 4107. The member dies before its loop has heard of the packet, or long after that.
+func TestAPacketThatHasExpiredIsNotBilledThoughItsMemberIsLost(t *testing.T) {
+	for _, after := range []time.Duration{5 * ms, 2 * second} {
+		r := newPairedRig(t, 0)
+		p := r.served(r.a1)
+		r.ping(p)
+		r.wait(second)
+		active, _ := r.a.pair.Paired()
+		r.a.pair.expires = func() {
+			r.a.turnAt = r.Now().Add(10 * ms)
+			r.After(after, func() { active.Die(time.Hour) })
+		}
+		r.sendDown(p, p.Address, false)
+		r.wait(second)
+		r.ping(p)
+		r.requireBilledAsHeard(p)
+		r.require(len(p.down.heard) == 2, "it has heard %d packets", len(p.down.heard))
+	}
+}

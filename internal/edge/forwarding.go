@@ -183,9 +183,14 @@ func (e *Edge) N3Overflowed() {
 		e.writeOffLeaver(c)
 	}
 	for _, g := range e.gnbs {
-		for _, t := range g.path.former {
-			e.proxy.WriteOff(e.now, t.phone, &g.path.Path, t.round)
-		}
+		e.writeOffFormer(g)
+	}
+}
+
+// writeOffFormer is writeOffLeaver for the connections that have closed.
+func (e *Edge) writeOffFormer(g *gnb) {
+	for _, t := range g.path.former {
+		e.proxy.WriteOff(e.now, t.phone, &g.path.Path, t.round)
 	}
 }
 
@@ -219,6 +224,8 @@ func (e *Edge) writeOffPacket(g *gnb, phone proxy.UE, packet session.Packet) boo
 func (e *Edge) forwardedInVain(g *gnb, m gtpu.Message) {
 	if i := slices.IndexFunc(g.path.closedRelays, func(r closedRelay) bool { return r.teid == n2.TEID(m.TEID) }); i >= 0 {
 		e.writeOffPacket(g, g.path.closedRelays[i].phone, m.Payload)
+	} else if m.TEID&gtpu.Forwarding != 0 { // an earlier process may have closed it
+		e.writeOffFormer(g)
 	}
 }
 

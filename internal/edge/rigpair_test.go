@@ -37,7 +37,9 @@ type paired struct {
 	lastPiece []queued
 	// diesAfterPiece, if it is set, is asked after each piece but a turn's last.
 	diesAfterPiece func() bool
-	unbilled       map[*phone]uint64 // the most that successors may take off its bill, though it was sent
+	// expires, if it is set, has the next packet dropped as too old. It is called then.
+	expires  func()
+	unbilled map[*phone]uint64 // the most that successors may take off its bill, though it was sent
 }
 
 // term is one Edge, and its Output.
@@ -50,6 +52,8 @@ type term struct {
 	read       int
 	waiting    []func() // in its sockets
 	n3, toCore []queued
+	expired    []udp.Label
+	takenBack  int // of those, in this turn
 
 	awaitsLastPiece bool
 }
@@ -161,6 +165,13 @@ func (t *term) settleLastPiece() {
 	}
 }
 
+func (t *term) takeBackExpired() {
+	if len(t.expired) > 0 {
+		t.edge.TakeBackExpired(t.site.r.Now(), t.expired)
+		t.expired, t.takenBack = nil, t.takenBack+len(t.expired)
+	}
+}
+
 // endTurn takes the place of the proxy's.
 func (p *paired) endTurn() {
 	t, written := p.latest, len(p.toGNBs)
@@ -171,7 +182,8 @@ func (p *paired) endTurn() {
 	}
 	n3, toCore := t.n3, t.toCore
 	t.n3, t.toCore = nil, nil
-	o := pairtest.Output{Turn: t.machine.Store.Turn(), Note: n3}
+	o := pairtest.Output{Turn: t.machine.Store.Turn(), Note: n3, TakenBack: t.takenBack}
+	t.takenBack = 0
 	for _, q := range n3 {
 		o.Deliveries = proxy.AppendDelivery(o.Deliveries, q.label)
 	}
@@ -187,6 +199,12 @@ func (p *paired) endTurn() {
 				}
 				t.machine.Leaving(o.Turn, pieces.Before())
 				p.lastPiece = nil
+			}
+			if then := p.expires; then != nil && q.label[0] != 0 {
+				t.machine.Expired(o.Turn, 1)
+				t.expired, p.expires = append(t.expired, q.label), nil
+				then()
+				continue
 			}
 			p.lastPiece = append(p.lastPiece, q)
 			output{p.site}.N3(q.to, q.datagram)

@@ -94,6 +94,7 @@ func (s *site) turn() mono.Time {
 	}
 	if s.pair != nil {
 		s.pair.latest.settleLastPiece()
+		s.pair.latest.takeBackExpired()
 	}
 	s.turnedAt = r.Now()
 	room := openingsPerTurn

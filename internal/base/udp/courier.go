@@ -106,6 +106,8 @@ type Witness interface {
 	Next(Label) (waits bool)
 	// Leaving reports whether the rest may go now. Otherwise that waits for the next SendNext.
 	Leaving(turn uint64) (goesOn bool)
+	// Expired says that so many have been dropped: see ExpireAt.
+	Expired(turn uint64, datagrams int)
 	// Left follows the last, ahead of the Conn's.
 	Left(turn uint64)
 }
@@ -122,14 +124,14 @@ func (k *Courier) SendNext(upTo uint64, w Witness) bool {
 	for at := k.first.head.done; w != nil && at < l.upTo; {
 		entry, next := k.first.entryAt(at)
 		if !l.stopped && w.Next(labelOf(entry)) {
-			k.sendUpTo(l, at)
+			k.sendUpTo(l, at, w)
 			if l.stopped = !w.Leaving(l.turn); l.stopped {
 				return false
 			}
 		}
 		at, l.stopped = next, false
 	}
-	k.sendUpTo(l, l.upTo)
+	k.sendUpTo(l, l.upTo, w)
 	if w != nil {
 		w.Left(l.turn)
 	}
@@ -157,11 +159,16 @@ func (k *Courier) Expired() []Label {
 	return all
 }
 
-func (k *Courier) sendUpTo(l *load, end uint32) {
+func (k *Courier) sendUpTo(l *load, end uint32, w Witness) {
 	if l.expiresAt != 0 && k.first.head.done < end && mono.Now() >= l.expiresAt {
 		k.queueing.Lock()
+		before := len(k.expired)
 		k.expired = k.first.dropLabelled(k.expired, end)
+		dropped := len(k.expired) - before
 		k.queueing.Unlock()
+		if dropped > 0 && w != nil {
+			w.Expired(l.turn, dropped)
+		}
 	}
 	k.first.sendUpTo(end)
 }

@@ -108,6 +108,8 @@ type witness struct {
 
 func (w *witness) Next(l Label) bool { return l != Label{} }
 
+func (*witness) Expired(uint64, int) {}
+
 func (w *witness) Leaving(uint64) bool {
 	for batch := w.receiver.Read(0, mono.Now().Add(10*time.Second)); len(batch) > 0; batch = w.receiver.Read(0, 0) {
 		w.come += len(batch)

@@ -49,8 +49,8 @@ type trace struct {
 const (
 	trackBytes  = (int(unsafe.Sizeof(track{})) + 0xffff) &^ 0xffff
 	memberBytes = trackBytes + udp.LandingBytes
-	// A member's turns are saved within unsavedFor, or else it reads no more.
-	unsavedFor = 200 * time.Millisecond
+	// Even a starved member saves what it has read within unsavedFor, or else reads no more.
+	unsavedFor = 2 * time.Second
 	// The numbers of requests do not come round in answersFor.
 	answersFor = time.Minute
 )

@@ -214,6 +214,9 @@ func (g *gate) Leaving(turn uint64) bool {
 	return g.member.MayLeave(mono.Now()) >= turn
 }
 
+// Expired implements udp.Witness.
+func (g *gate) Expired(turn uint64, datagrams int) { g.member.Expired(turn, datagrams) }
+
 // Left implements udp.Witness.
 func (g *gate) Left(turn uint64) {
 	g.pieces.Reset()
@@ -313,7 +316,7 @@ func (g *gate) demand() pair.Demand { return pair.Demand{Stream: g.stream.Load()
 
 func (g *gate) frame() *posted {
 	if turn, ok := g.frames.Get().(*posted); ok {
-		turn.Deliveries = turn.Deliveries[:0]
+		turn.Deliveries, turn.TakenBack = turn.Deliveries[:0], 0
 		return turn
 	}
 	return new(posted)

@@ -32,6 +32,7 @@ func (l *loop) catchUpOnN3(now mono.Time) {
 	}
 	if expired := l.courier.Expired(); len(expired) > 0 {
 		l.edge.TakeBackExpired(now, expired)
+		l.frame.TakenBack += len(expired)
 	}
 	if tape := l.addresses.N3Tape; tape != nil {
 		tape.Overheard(now, func(t gtpu.Trace) { l.edge.Overheard(now, t) })

@@ -46,6 +46,7 @@ type active struct {
 	hung        bool          // its loop is given up, for the rest of this pairing
 	left        uint64
 	leaving     progress
+	expired     expired
 	freshUntil  mono.Time
 	lostPairing witness.PairingID // once it has stepped down, if it has a last word
 
@@ -101,6 +102,7 @@ func (m *Member) Demand() Demand {
 func (m *Member) Post(now mono.Time, f *Frame) {
 	m.advance(now)
 	a := &m.active
+	a.expired.post(f)
 	g := gated{turn: f.turn, at: now, bills: len(f.Deliveries) > 0}
 	if s := a.stream; s != nil && s.number == f.stream {
 		if !s.begun {
@@ -165,6 +167,9 @@ func (m *Member) SureUntil() mono.Time {
 
 // Leaving is Left for the packets in the first bytes of a turn's Deliveries.
 func (m *Member) Leaving(turn uint64, bytes int) {
+	if len(m.active.expired.dropped) > 0 {
+		return
+	}
 	if m.active.leaving = (progress{turn, uint64(bytes)}); m.active.stream != nil {
 		m.link.hurry()
 	}
@@ -173,11 +178,11 @@ func (m *Member) Leaving(turn uint64, bytes int) {
 // Left says that a turn's packets have been sent on N3. Flush should follow at once, or a successor would take them off the bill.
 func (m *Member) Left(turn uint64) {
 	a := &m.active
-	isNews := a.yielding || a.stopped
+	isNews := a.yielding || len(a.expired.dropped) > 0 || a.stopped
 	for len(a.gate) > 0 && a.gate[0].turn <= turn {
 		isNews, a.gate = isNews || a.gate[0].bills, a.gate[1:]
 	}
-	a.left, a.leaving = turn, progress{}
+	a.left, a.leaving = a.expired.left(turn), progress{}
 	if a.stream != nil && isNews {
 		m.link.hurry()
 	}

@@ -15,6 +15,8 @@ type Demand struct {
 type Frame struct {
 	// Deliveries lists the turn's billed packets. The loop fills it, and a successor finds it among its records if they may not have gone.
 	Deliveries []byte
+	// TakenBack is how many packets that had expired the turn has taken off the bill. The loop fills that too.
+	TakenBack int
 
 	turn    uint64
 	stream  uint64
@@ -35,7 +37,7 @@ func (f *Feed) Fill(frame *Frame, s *records.Store, d Demand) {
 	if d.Stream != f.stream {
 		*f = Feed{stream: d.Stream, copying: d.Stream != 0}
 	}
-	*frame = Frame{Deliveries: frame.Deliveries, turn: s.Turn(), stream: f.stream, clock: s.Clock(), changes: frame.changes[:0]}
+	*frame = Frame{Deliveries: frame.Deliveries, TakenBack: frame.TakenBack, turn: s.Turn(), stream: f.stream, clock: s.Clock(), changes: frame.changes[:0]}
 	if f.stream == 0 {
 		return
 	}

@@ -13,6 +13,7 @@
 //	changes.go  how the stream codes a record
 //	mirror.go   the stream's other end
 //	lastpiece.go what a deposed member tells its successor
+//	expired.go  packets that have waited too long to leave
 //	panel.go    asking the witnesses
 //	rounds.go   what the gaps in their answers say of a link
 //	health.go   which member is the sounder

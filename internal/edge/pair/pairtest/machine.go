@@ -15,6 +15,7 @@ import (
 type Output struct {
 	Turn       uint64
 	Deliveries []byte // see pair.Frame
+	TakenBack  int    // likewise
 	// N3 sends its packets, and then Rest all else. Either may be nil.
 	N3, Rest func()
 	// Note is the caller's own.
@@ -236,7 +237,7 @@ func (m *Machine) Commit(o Output) {
 	if !m.running {
 		m.pair.fail("%v takes a turn that it may not", m)
 	}
-	frame := pair.Frame{Deliveries: o.Deliveries}
+	frame := pair.Frame{Deliveries: o.Deliveries, TakenBack: o.TakenBack}
 	m.feed.Fill(&frame, m.Store, m.member.Demand())
 	o.Turn = m.Store.Turn()
 	m.Store.Commit()
@@ -354,6 +355,9 @@ func (m *Machine) send() {
 		m.wake(0)
 	}
 }
+
+// Expired may be called from a turn's N3.
+func (m *Machine) Expired(turn uint64, packets int) { m.member.Expired(turn, packets) }
 
 // Leaving may be called from a turn's N3. It tells the mirror at once.
 func (m *Machine) Leaving(turn uint64, bytes int) {
