@@ -9,3 +9,15 @@
 **Cost.** In that case the next handover waits for the home.
 
 **Test.** `TestASurrenderLeavesTheSpareThatAnEdgeHasWoken`, at the home.
+
+## Bug 4171: the same reading's second case (open)
+
+Two edges are in front of one shard, and that shard logs the next spare before it logs the waking of the last. It has room for one spare beside its owner, so the woken one is displaced. That needs its log to stand still for a handover's whole preparation.
+
+| option | what stands against it |
+|---|---|
+| The home puts the next handover off until it has heard of the waking | A call is then not handed over while its core cannot reach the home. 2507 was fixed to allow that. |
+| The shard takes the displaced spare for woken, and drops its owner | If the edge dies first, the home has an owner that holds nothing and never reports. |
+| Room for two spares | It is sound. It changes the shard's snapshot and its packet path. |
+
+None was built. `TestASpareThatAnEdgeHasWokenOutlastsTheNext` shows it in the shard's log.

@@ -39,7 +39,7 @@ func (e *deregistrar) end(u *ue, why ending) {
 	e.failDeparture(u, n2.OtherProcedure)
 	u.ending = &why
 	if u.inHandover() || !u.maySeal() {
-		e.forget(u) // it may be under another gNB, and will learn at its next request
+		e.forgetUnpaged(u) // it may be under another gNB
 		return
 	}
 	e.dropPhone(u)

@@ -187,3 +187,13 @@ func TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt(t *testing.
 	r.b1.deaf = false
 	r.Await(20*second, "it is told", func() bool { return !p.Address.IsValid() })
 }
+
+// Bug 3192. Its Deregistration Request goes to the gNB that it has left.
+func TestAUEThatIsDeletedInAFailedXnHandoverIsSoonTold(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.require(r.a1.HandOverXn(p.UE, r.b1.GNB), "the UE cannot be handed over")
+	r.wait(100 * ms)
+	r.change(p, admin.Change{Action: admin.Delete})
+	r.Await(5*second, "the UE is told", func() bool { return !p.Registered() })
+}

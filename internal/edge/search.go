@@ -80,6 +80,15 @@ func (e *Edge) searchFor(x *context) {
 	}
 }
 
+// forgetUnpaged forgets a UE that may be leaving untold, and has had no page. So its search begins with the shortest wait.
+func (e *Edge) forgetUnpaged(u *ue) {
+	e.forget(u)
+	if untold := e.search.byName[u.tmsi]; untold != nil {
+		untold.wait = firstSearchWait
+		e.awaitNextPage(untold)
+	}
+}
+
 // searchIfRenamed takes a UE that another edge has rescued. If that one does not know the name which the UE has from this one, it cannot page it.
 func (e *Edge) searchIfRenamed(u *ue) {
 	if u.renamed {

@@ -43,10 +43,10 @@ func (e *Edge) forgetSubscriber(u *ue) {
 	}
 }
 
-// A home's sessions have rising IDs. A UE that is still registering has none.
+// A home's sessions have rising IDs, and two homes' say nothing of their order. A UE that is still registering has none.
 func (n *successorNote) isMetAt(e *Edge) bool {
 	u := e.bySubscriber[n.imsi]
-	return u != nil && u.ending == nil && (u.sessionID == 0 || u.sessionID > n.session)
+	return u != nil && u.ending == nil && (u.sessionID == 0 || u.sessionID.Home() == n.session.Home() && u.sessionID > n.session)
 }
 
 // lookForSuccessor follows the start of a UE's deregistration.

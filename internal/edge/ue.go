@@ -235,7 +235,7 @@ func (e *Edge) disconnected(u *ue) {
 		u.ending = nil
 		e.idle(u)
 	case !u.registered || u.ending != nil:
-		e.forget(u)
+		e.forgetUnpaged(u)
 	case u.departure != nil && u.departure.commanded:
 		e.freeze(u) // it may be at the target by now, so the handover runs its course
 	default:

@@ -1,10 +1,12 @@
 package serving
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
@@ -242,4 +244,25 @@ func TestAReportWaitsUntilNoReplicaCanBeServing(t *testing.T) {
 		c.Feed(owned.ID.Home(), &peer.Recall{Ref: owned}, 9)
 		c.require(len(c.reports(8)) == 0 && len(c.reports(9)) == 1, "as %v: %v, and then %v", c.phase(), c.reports(8), c.reports(9))
 	}
+}
+
+// Bug 4171. Two edges are in front of this shard. A UE has arrived at one, and has its next command before the log has its arrival.
+func TestASpareThatAnEdgeHasWokenOutlastsTheNext(t *testing.T) {
+	spare := func(r session.Ref) *peer.LockedStage {
+		return &peer.LockedStage{Stage: peer.Stage{Context: contextOf(r), Digest: ticket.Digest()}}
+	}
+	isServedAfter := func(feed ...peer.FeedEntry) bool {
+		c := newCore(t, feed...)
+		c.Apply(&Renounced{Activate{Ref: granted, Ticket: ticket}}, 2, 0)
+		return c.sessions.Get(owned.ID).Epoch == granted.Epoch && c.phase() == session.Serving
+	}
+	own, next := &peer.Own{Context: contextOf(owned)}, session.Ref{ID: owned.ID, Epoch: granted.Epoch + 1}
+	if !isServedAfter(own, spare(granted)) {
+		t.Fatal("it is not served with no next spare either")
+	}
+	var wrong error
+	if !isServedAfter(own, spare(granted), spare(next)) {
+		wrong = errors.New("the next spare has displaced it")
+	}
+	known.Bug(t, 4171, wrong)
 }
