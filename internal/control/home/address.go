@@ -31,6 +31,7 @@ type addresses struct {
 	closingTwice map[session.Address]struct{}
 	ended        succession
 	loans        loans
+	quarantine   []quarantined   // oldest first
 	chosenAnchor session.ShardID // see prefer
 }
 

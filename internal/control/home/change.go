@@ -125,6 +125,9 @@ func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 
 func (pv *provisioning) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
 	l := pv.sessions.Get(sub.latest)
+	if l != nil && a == 0 && pv.AtLevel(level.V7) && pv.books.isOfLastHolder(l) { // only an operator who names that address gets it
+		l = nil
+	}
 	switch {
 	case sub.fixed != 0 && (a == 0 || a == sub.fixed):
 		return admin.Unchanged

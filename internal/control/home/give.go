@@ -102,6 +102,8 @@ func (rh *rehoming) Give(m *Give, answered Answered) {
 	rh.releaseNumbers()
 	rh.tendLeavings(m.Gone)
 	switch {
+	case rh.isBequeathing() && len(rh.addresses.quarantine) > 0:
+		rh.addresses.endQuarantines(rh.quota(), true)
 	case rh.isBequeathing() && slices.Contains(m.Takers, rh.layout.Heir):
 		rh.bequeath(answered)
 	case !rh.directory.hasGivenAll() && len(m.Takers) > 0 && rh.assignments.whole && !rh.ledger.Full() && !rh.closed:

@@ -98,6 +98,7 @@ var ofAHome = map[reflect.Type][]struct {
 	},
 	reflect.TypeFor[*addresses](): {
 		{"blocks loans", paths{stays, inherited, anew, reset, asLogged}},
+		{"quarantine", paths{stays, drained, anew, kept, asLogged}},
 		{"abroad silent awaited closingTwice ended chosenAnchor", local},
 	},
 	reflect.TypeFor[*directory](): {

@@ -78,6 +78,9 @@ func (rh *rehoming) code(c *wire.Codec) {
 	wire.Int(c, &rh.adoptedAt)
 	wire.List(c, &rh.requests, (*requestNames).code)
 	rh.addresses.loans.code(c)
+	if c.Since(7) {
+		wire.List(c, &rh.addresses.quarantine, (*quarantined).code)
+	}
 	wire.Map(c, &rh.fragments, codeCopy)
 }
 
@@ -188,6 +191,7 @@ const fewUnsettled = 8
 // describe says how far this home has come with the pending round.
 func (rh *rehoming) describe() admin.Rehoming {
 	st := admin.Rehoming{Given: rh.giving.given, RestingAddresses: len(rh.addresses.loans.resting), Resting: rh.addresses.loans.listResting(), FreeSample: rh.addresses.sampleFree()}
+	st.Quarantined = rh.addresses.listQuarantined()
 	if rh.IsGiving() {
 		st.Giving, st.Unvisited, st.Unsettled = true, rh.subscribers.rows-int(rh.giving.next), len(rh.giving.later)
 		st.Awaits = rh.awaitedByGiver()

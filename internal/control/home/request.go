@@ -160,11 +160,16 @@ func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 		mb.withdraw(old, &old.spare)
 	}
 	address := mb.addresses.addressInHand(sub, old, k.Shard)
-	if old != nil && mb.AtLevel(level.V5) && mb.books.isOfLastHolder(old) { // its peers may still be sending to it
+	ofLastHolder := old != nil && mb.AtLevel(level.V5) && mb.books.isOfLastHolder(old)
+	if ofLastHolder { // its peers may still be sending to it
 		address = sub.fixed
 	}
 	mb.holds.oldHoldOpenBytes(k.Row, old != nil)
-	if old != nil {
+	if ofLastHolder && old.address != address && mb.AtLevel(level.V7) {
+		mb.end(old, old.address, displaced)
+		mb.subscribers.terminateIMS(sub)
+		mb.addresses.putInQuarantine(old.address, old.id)
+	} else if old != nil {
 		mb.end(old, address, displaced)
 	}
 	switch {

@@ -23,8 +23,10 @@ type Rehoming struct {
 	ForLeaving       int `json:"for_leaving,omitempty" doc:"Entries that it has yet to send to ground shards which are being retired, or to get through them"`
 	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Free addresses that it gives to no new session, since they were fixed for subscribers who changed homes"`
 
-	Resting    []netip.Addr `json:"resting,omitempty" doc:"The first 256 of those"`
-	FreeSample []netip.Addr `json:"free_sample,omitempty" doc:"Up to 64 of its free addresses, evenly spread among them, by which a move divides its blocks"`
+	Resting []netip.Addr `json:"resting,omitempty" doc:"The first 256 of those"`
+	// Quarantined is the first 256 addresses that are kept from everybody, since deleted subscribers had them.
+	Quarantined []netip.Addr `json:"-"`
+	FreeSample  []netip.Addr `json:"free_sample,omitempty" doc:"Up to 64 of its free addresses, evenly spread among them, by which a move divides its blocks"`
 }
 
 // LeaveOutRehomed drops the items whose outcome is Rehomed, so that a repeat does not take them for done.
