@@ -201,6 +201,12 @@ func (w *world) checkAddresses() {
 	}
 	resting := 0
 	for _, home := range w.topology.Homes {
+		for _, a := range w.nodeByID[home.Node(0)].status().Rehoming.Quarantined {
+			if _, held := holders[session.AddressOf(a)]; held {
+				w.fail("identity_and_address", "%v is in quarantine at %v, and is held elsewhere too", a, home)
+			}
+			holders[session.AddressOf(a)] = session.IMSI{}
+		}
 		for _, a := range w.nodeByID[home.Node(0)].status().Rehoming.Resting {
 			if _, held := holders[session.AddressOf(a)]; held {
 				w.fail("identity_and_address", "%v rests at %v, and is held elsewhere too", a, home)
