@@ -145,6 +145,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	}
 	s.Notices.warn(st)
 	st.FeedBacklog = s.Feeds.streams.Backlog(stream.Feed) + s.profiles.refresh.backlog()
+	st.AddressesQuarantined = len(s.Addresses.quarantine)
 	for _, share := range s.Addresses.shares {
 		st.AddressesHeld += share.held()
 		st.AddressesFree += share.size - share.held()

@@ -90,9 +90,10 @@ type NodeStatus struct {
 	Sessions     int `json:"sessions"`
 	Parked       int `json:"parked"`
 	// The two add up to the shard's blocks.
-	AddressesFree int `json:"addresses_free"`
-	AddressesHeld int `json:"addresses_held"`
-	FeedBacklog   int `json:"feed_backlog"`
+	AddressesFree        int `json:"addresses_free"`
+	AddressesHeld        int `json:"addresses_held"`
+	AddressesQuarantined int `json:"addresses_quarantined,omitempty" doc:"Of those held, the addresses of deleted subscribers whose IMSIs have attached again"`
+	FeedBacklog          int `json:"feed_backlog"`
 	// LongestLease is the longest that a lease in force may be.
 	LongestLease time.Duration `json:"longest_lease_ns,omitempty"`
 	// UnrecordedAccounts have been billed bytes that are not in a record yet.
