@@ -130,7 +130,7 @@ func (r *run) closeBooks(ctx context.Context) error {
 			for _, block := range r.topology.Blocks(home) {
 				size += block.Size
 			}
-			r.log.Add(record.Event{Kind: record.Pool, At: r.clock(), Home: home, Units: size - uint32(status.AddressesFree+status.Sessions)})
+			r.log.Add(record.Event{Kind: record.Pool, At: r.clock(), Home: home, Units: size - uint32(status.AddressesFree+status.Sessions+status.AddressesQuarantined)})
 		}
 	}
 	return nil

@@ -100,7 +100,7 @@ func (r *run) closeReshapedBooks(ctx context.Context, listed int64) error {
 		for _, block := range t.PoolsOf(shard) {
 			pool.Units += block.Size
 		}
-		pool.Units -= uint32(status.AddressesFree + status.Sessions)
+		pool.Units -= uint32(status.AddressesFree + status.Sessions + status.AddressesQuarantined)
 		census.Down += int64(status.Subscribers)
 		if t.Leaving(shard) {
 			r.log.Add(record.Event{Kind: record.Retired, At: r.clock(), Text: t.ShardName(shard), Units: uint32(status.Subscribers + status.Anchored + status.Serving)})

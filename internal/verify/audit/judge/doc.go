@@ -13,7 +13,7 @@
 //   - `identity_and_address`, `kept`: Each arrival and bill has the session's first identity and address.
 //   - `identity_and_address`, `one_holder`: No attach gets an address that another phone still has.
 //   - `identity_and_address`, `packets`: Packets arrive unchanged, at the address that they name.
-//   - `identity_and_address`, `no_leak`: At the end, every address is free or a session's.
+//   - `identity_and_address`, `no_leak`: At the end, every address is free, a session's, or in quarantine.
 //   - `atomic_handover`, `session_survives`: No arrival is below its ticket's epoch, and no session ends unasked.
 //   - `atomic_handover`, `not_stranded`: A phone that leaves a core is served within 5 s.
 //   - `usage_exactly_once`, `records`: Each acknowledged record is billed once, as submitted.

@@ -110,7 +110,7 @@ const (
 	// Rebarred is the home's last word on a subscriber that one desk unbarred, and that
 	// another then read and barred: Since (when the bar was answered), Barred, Text (the IMSI).
 	Rebarred Kind = "rebarred"
-	// Pool is a home's count at the end: Home, Units (the addresses that are neither free nor a session's).
+	// Pool is a home's count at the end: Home, Units (the addresses that are not free, a session's or in quarantine).
 	// Once subscribers have moved, homes lend each other addresses, and one event has the sum for all.
 	Pool Kind = "pool"
 	// Census follows a reshape: Up (the subscribers that a listing has), Down (those that the homes hold between them).
