@@ -2,12 +2,14 @@ package home
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
@@ -438,4 +440,41 @@ func TestTheIMSsBytesAreMovedOnceAndNotOnANativePhonesWord(t *testing.T) {
 	if by := sums(); by[session.UsageMetered] != 400 || by[session.UsageIMS] != 600 || by[session.UsageCall] != 3 || h.balance(0) != startingBalance-1000 {
 		t.Errorf("the bill is %v, and the balance %d", by, h.balance(0))
 	}
+}
+
+// groupsOfUplink has a UE send 1,000 bytes of its IMS session and 500 of data. A gateway takes so many of the first, and all of the rest.
+func groupsOfUplink(imsTaken uint64, gatewayIsHeard bool) (data, ims uint64) {
+	h := newTill()
+	x := h.attach(0, firstPlane)
+	batch, receipt := h.take(x, imsTaken+500)
+	if gatewayIsHeard {
+		part := batch.Uplinks[0]
+		part.Credit, part.Bytes = part.Credit|session.IMSPart, imsTaken
+		batch.Uplinks = append(batch.Uplinks, part)
+		h.Books.Receipts(batch)
+	}
+	h.count(x, 0, receipt, session.Count{Account: session.Account{Session: x.ID}, Kind: session.IMSToGateways, Bytes: 1000})
+	h.billed(0)
+	by := map[session.UsageKind]uint64{}
+	for _, c := range h.records() {
+		by[c.Usage.Kind] += c.Usage.UplinkBytes
+	}
+	return by[session.UsageMetered], by[session.UsageIMS]
+}
+
+func TestTheIMSsUplinkIsInItsGroupThoughItsGatewayIsNotHeard(t *testing.T) {
+	if data, ims := groupsOfUplink(1000, false); data != 500 || ims != 1000 {
+		t.Errorf("%d bytes are billed as data, and %d as the IMS's", data, ims)
+	}
+}
+
+func TestKnownALostIMSPacketMovesNoDataIntoItsGroup(t *testing.T) {
+	var wrong error
+	switch data, ims := groupsOfUplink(800, true); {
+	case data == 300 && ims == 1000:
+		wrong = errors.New("200 bytes of data are billed in place of as many lost ones of the IMS")
+	case data != 500 || ims != 800:
+		t.Fatalf("%d bytes are billed as data, and %d as the IMS's", data, ims)
+	}
+	known.Bug(t, 4196, wrong)
 }
