@@ -9,9 +9,11 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
 )
 
 // newOldWorld is a world whose upgrade has not been finalised.
@@ -106,5 +108,21 @@ func TestEveryNewKindHasItsLevel(t *testing.T) {
 				t.Errorf("of the %s, %T is number %d and has level %d; add new kinds with Since", name, kind, tag, has)
 			}
 		}
+	}
+}
+
+func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) {
+	w := newOldWorld(t, oneOnGround, oneInOrbit)
+	home, plane := w.nodes[0], w.nodes[1]
+	w.lost = func(_, _ session.NodeID) bool { return true }
+	counts, feed := stream.Key{Peer: plane.id.Shard(), Lane: stream.Counts}, stream.Key{Peer: firstHome, Lane: stream.Feed}
+
+	home.Receive(plane.id, envelopeOf(batchOf(stream.Counts, peer.CountEntries.Append(nil, &text.Envelope{Body: &text.ExpireInDoubt{}}))))
+	plane.Receive(home.id, envelopeOf(batchOf(stream.Feed, peer.FeedEntries.Append(nil, &peer.FormattedFragment{Format: uint8(level.V7)}))))
+	w.run(time.Second)
+	w.wantLevel(level.Previous, home)
+	w.wantLevel(level.V7, plane)
+	if home.machine.streams.Next(counts) != 0 || plane.machine.streams.Next(feed) != 1 {
+		t.Error("the home has taken the plane's batch, or the plane has not taken the home's")
 	}
 }
