@@ -55,9 +55,9 @@ type active struct {
 	yielding  bool
 	yieldedAt mono.Time // when it first told its mirror so, in this pairing
 
-	notSlowAt mono.Time
-	givesWay  string // why, if it does
-	stopped   bool   // its loop has, for that
+	notWorseAt mono.Time
+	givesWay   string // why, if it does
+	stopped    bool   // its loop has, for that
 }
 
 // gated is a turn that may leave once the mirror has the stream up to its end.

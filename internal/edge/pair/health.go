@@ -12,13 +12,14 @@ import (
 // The plainly sounder member serves. Each tells the other its health, and spec/sounder.pml is the model of what follows.
 //
 //	no carrier   the active member yields at once, and a mirror takes nothing from one that only stalls
-//	loss         the mirror takes the active member for silent, since that may not hear it
-//	stolen time  the active member yields after a while, and after longer each time.
+//	heavy loss   the mirror takes the active member for silent, since that may not hear it
+//	stolen time, or less loss: the active member yields after a while, and after longer each time.
 const (
-	// A member is slow if it loses slowSteal of its time, and far more than the other. It yields once that has lasted slowFor.
-	// If its own work is the cause, the other will be as slow. So the next wait is slowFactor times as long, until slowForgotten has passed.
-	slowSteal                          mono.Steal = 20
-	slowFor, slowFactor, slowForgotten            = time.Second, 8, time.Hour
+	// A member is slow if it loses slowSteal of its time, and far more than the other.
+	slowSteal mono.Steal = 20
+	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
+	// So the next wait is worseFactor times as long, until worseForgotten has passed.
+	worseFor, worseFactor, worseForgotten = time.Second, 8, time.Hour
 
 	// A member remembers its last stallsKept stalls of activePatience, for stallsFor.
 	stallsKept, stallsFor = 3, 3 * time.Second
@@ -34,14 +35,14 @@ const (
 type health struct {
 	known  bool   // a member of level 6 does not tell
 	lame   string // why it cannot serve at all
-	lossy  bool   // no witness's answers come whole
+	gaps   uint8  // in its witnesses' answers
 	steal  mono.Steal
 	stalls uint8
 }
 
 func (h *health) code(c *wire.Codec) {
 	c.String(&h.lame)
-	c.Bool(&h.lossy)
+	wire.Int(c, &h.gaps)
 	wire.Int(c, &h.steal)
 	wire.Int(c, &h.stalls)
 }
@@ -51,8 +52,8 @@ type machine struct {
 	lame      string
 	steal     mono.StealMeter
 	stalls    [stallsKept]mono.Time // when they ended, oldest first
-	slowWait  time.Duration
-	gaveWayAt mono.Time // for being slow
+	worseWait time.Duration
+	gaveWayAt mono.Time // for being worse
 }
 
 // SetLame says why packets for the edge's addresses cannot reach this machine, or nothing if they can.
@@ -62,7 +63,7 @@ func (m *Member) SetLame(why string) { m.machine.lame = why }
 func (m *Member) Woke(now, sleptAt, due mono.Time) { m.machine.steal.Woke(now, sleptAt, due) }
 
 func (m *Member) health() health {
-	h := health{known: true, lame: m.machine.lame, lossy: !m.panel.hasWholeLink(m.now), steal: m.machine.steal.Steal()}
+	h := health{known: true, lame: m.machine.lame, gaps: m.panel.gaps(m.now), steal: m.machine.steal.Steal()}
 	for _, at := range m.machine.stalls {
 		if at != 0 && m.now.Sub(at) < stallsFor {
 			h.stalls++
@@ -71,8 +72,17 @@ func (m *Member) health() health {
 	return h
 }
 
+// isWorseThan reports whether it plainly loses more time or more datagrams, and the other is not as plainly worse in any way.
+func (h health) isWorseThan(other health) bool {
+	return other.known && other.lame == "" && (h.isSlowBeside(other) && other.gaps < manyGaps || h.gaps >= manyGaps && other.gaps == 0 && !other.isSlowBeside(h))
+}
+
 func (h health) isSlowBeside(other health) bool {
-	return other.known && other.lame == "" && !other.lossy && h.steal >= slowSteal && h.steal.FarAbove(other.steal)
+	return h.steal >= slowSteal && h.steal.FarAbove(other.steal)
+}
+
+func (h health) String() string {
+	return fmt.Sprintf("loses %d%% of its processor time, and has %d gaps in its core's last answers", h.steal, h.gaps)
 }
 
 // patience is how long a mirror hears nothing before it claims the pairing.
@@ -80,7 +90,7 @@ func (m *Member) patience() time.Duration {
 	switch own, active := m.health(), m.link.partner.health; {
 	case own.lame != "":
 		return lamePatience
-	case own.stalls == stallsKept && (active.stalls > 0 || !active.known) && !active.isSlowBeside(own):
+	case own.stalls == stallsKept && (active.stalls > 0 || !active.known) && !active.isWorseThan(own):
 		return stallingPatience
 	}
 	return MirrorPatience
@@ -89,19 +99,19 @@ func (m *Member) patience() time.Duration {
 // compare has a member that serves give way to a mirror that is plainly sounder.
 func (m *Member) compare() {
 	a, own, mirror, past := &m.active, m.health(), m.link.partner.health, &m.machine
-	if !own.isSlowBeside(mirror) || !m.link.hears(m.now) {
-		a.notSlowAt = m.now
+	if !own.isWorseThan(mirror) || !m.link.hears(m.now) {
+		a.notWorseAt = m.now
 	}
-	if past.gaveWayAt == 0 || m.now.Sub(past.gaveWayAt) > slowForgotten {
-		past.slowWait = slowFor
+	if past.gaveWayAt == 0 || m.now.Sub(past.gaveWayAt) > worseForgotten {
+		past.worseWait = worseFor
 	}
 	switch {
 	case a.givesWay != "" || m.Role() != Active || m.claims || a.wantsOut || !mirror.known || mirror.lame != "":
 	case own.lame != "":
 		a.givesWay = own.lame
-	case m.now.Sub(a.notSlowAt) >= past.slowWait:
-		a.givesWay = fmt.Sprintf("its machine withholds %d%% of its time, and its mirror's %d%%", own.steal, mirror.steal)
-		past.slowWait, past.gaveWayAt = min(slowFactor*past.slowWait, slowForgotten), m.now
+	case m.now.Sub(a.notWorseAt) >= past.worseWait:
+		a.givesWay = fmt.Sprintf("it %v; its mirror %v", own, mirror)
+		past.worseWait, past.gaveWayAt = min(worseFactor*past.worseWait, worseForgotten), m.now
 	}
 }
 

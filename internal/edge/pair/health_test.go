@@ -62,6 +62,20 @@ func TestTheMirrorTakesOverFromALossyMemberWithinACallsPatience(t *testing.T) {
 	}
 }
 
+// Bug 4035. Most runs of answers come whole at these rates.
+func TestAMemberThatLosesSomeDatagramsGivesWayWithinSeconds(t *testing.T) {
+	for seed, share := range []float64{0.1, 0.2, 0.3, 0.4} {
+		y := newToyOf(t, uint64(seed), 2*ms, 50)
+		active, mirror := y.awaitPair(100 * ms)
+		active.Lose(share, time.Hour)
+		y.run(3 * time.Second)
+		soon := mirror.Role().Serves()
+		if y.run(5 * time.Second); !soon || y.lineages[0].successors != 1 {
+			t.Errorf("with a loss of %v it has given way: %v, and there were %d takeovers", share, soon, y.lineages[0].successors)
+		}
+	}
+}
+
 func TestALossyMirrorTakesNothingOver(t *testing.T) {
 	for _, ofActive := range []float64{0, 0.25} {
 		y := settledToy(t, 2)

@@ -132,7 +132,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
-	m.active.notSlowAt, m.began, m.address = now, beginningOf(cfg.Records), cfg.Topology.Node(cfg.Self).Reached()
+	m.active.notWorseAt, m.began, m.address = now, beginningOf(cfg.Records), cfg.Topology.Node(cfg.Self).Reached()
 	if last := cfg.Last; last != nil {
 		m.machine, m.address, m.deposed, m.awaited = last.machine, last.address, last.lastWord(), last.awaited
 	}
@@ -416,7 +416,7 @@ func (m *Member) goOnAlone() {
 		m.active.pairAt = m.now.Add(pairAgainAfter)
 	}
 	if !m.seat.serves || m.resuming {
-		m.active.notSlowAt = m.now
+		m.active.notWorseAt = m.now
 	}
 	m.seat.serves, m.resuming, m.mirror, m.awaited = true, false, mirror{}, 0
 	m.active.wantsOut, m.active.givesWay, m.active.stopped, m.active.hung, m.active.idle = false, "", false, false, 0

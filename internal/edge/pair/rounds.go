@@ -15,6 +15,8 @@ const (
 	wholeRun = 4
 	// One that loses a fifth hardly ever has soundRun. So a mirror whose link is as bad as the active member's takes nothing over.
 	soundRun = 16
+	// One that loses a twentieth has about manyGaps in the rounds that are kept.
+	manyGaps = 4
 )
 
 // rounds has the latest, newest first.
@@ -60,14 +62,15 @@ func (r *rounds) run(replica int, since mono.Time) int {
 	return len(run)
 }
 
-// hasWholeLink reports whether some witness has given a short run of answers.
-func (p *panel) hasWholeLink(now mono.Time) bool {
+// gaps counts those in the answers of the witness that has fewest. A cut is one gap, however long.
+func (p *panel) gaps(now mono.Time) uint8 {
+	fewest := len(p.rounds.askedAt)
 	for r := range p.answers {
-		if p.hears(now, r) && p.rounds.isWhole(r, p.answers[r].At) {
-			return true
+		if answered := p.rounds.answered[r]; p.hears(now, r) {
+			fewest = min(fewest, max(bits.OnesCount64(answered&^(answered<<1))-1, 0))
 		}
 	}
-	return false
+	return uint8(fewest)
 }
 
 // couldClaim reports whether most of a pairing's witnesses have given one since a time.
