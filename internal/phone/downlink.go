@@ -158,6 +158,9 @@ func (p *phone) takeFirst(from Stamp, s *source, origin *frame.Origin, packet *f
 	} else {
 		p.takingData(s, packet.Number)
 	}
+	if packet.Source == p.flows.spoke.Far {
+		p.tookFromFarEnd(ip, packet.Class)
+	}
 	s.Take(p.now, origin.Epoch, packet)
 	if terms != takenExempt {
 		p.reportWindow.take(p.now, from.Node)

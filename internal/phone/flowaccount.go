@@ -49,6 +49,8 @@ type flowAccount struct {
 	ripe              frame.Close // the mark before that
 	closedAt          mono.Time   // of its latest Close
 	settledAt         mono.Time   // about since when it has sent what may yet be lost
+	dataAt            mono.Time   // when it last sent anything but voice
+	paidTwice         uint64      // of sent, repeats of packets that the last account has paid for too
 }
 
 func (o *flowAccount) open() uint64 { return o.sent - o.taken - o.lost }
@@ -164,6 +166,9 @@ func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int
 	if o.open() == 0 {
 		o.settledAt = now
 	}
+	if class == frame.Data {
+		o.dataAt = now
+	}
 	o.sent += uint64(bytes)
 	w.open += uint64(bytes)
 	if w.hurried() {
@@ -231,7 +236,7 @@ func (w *wallet) noteLost(host walletHost, o *flowAccount, lost uint64) {
 	rise := min(lost-min(lost, o.lost), o.open())
 	o.lost += rise
 	if rise > 0 {
-		host.lostUplink(o.flow, o.settledAt)
+		host.lostUplink(o, rise)
 		o.settledAt = max(o.settledAt, o.markAt.Add(-2*closeEvery))
 	}
 	if rise > 0 && w.present(o) {

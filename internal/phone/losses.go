@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -54,11 +53,15 @@ func (p *phone) takingData(from *source, number frame.Number) {
 // turnedDataAway follows a packet that has come, and whose number will be passed over.
 func (p *phone) turnedDataAway() { p.troubled().losses.missing-- }
 
-// lostUplink follows a receiver's word that it lacks some of what a flow has sent since a time. A call's losses have reports of their own.
-func (p *phone) lostUplink(in *flow.Flow, since mono.Time) {
-	if in.Last[frame.Data] > in.Base {
+// lostUplink follows a receiver's word that its count of an account lacks some bytes. That shows no loss about a change of rating version:
+// a packet that was on its way then is counted under the next account, and one that was sent again under only one of the two.
+// A call's losses have reports of their own.
+func (p *phone) lostUplink(o *flowAccount, bytes uint64) {
+	explained := min(bytes, o.paidTwice)
+	o.paidTwice -= explained
+	if bytes > explained && !p.wallet.superseded(o) && o.flow.Last[frame.Data] > o.flow.Base && o.dataAt >= o.settledAt {
 		l := &p.troubled().losses
-		l.up.extend(cmp.Or(since, p.arrivedAt, p.now), p.now)
+		l.up.extend(cmp.Or(o.settledAt, p.arrivedAt, p.now), p.now)
 		p.wake(l.up.endsAt())
 	}
 }
@@ -66,7 +69,7 @@ func (p *phone) lostUplink(in *flow.Flow, since mono.Time) {
 // lostWithReceiver follows word that a receiver has gone. If it had long stopped answering, not all that is open to it can have come.
 func (p *phone) lostWithReceiver(far session.Address, to frame.Incarnation) {
 	if o := p.wallet.findFlowAccount(far, to, p.wallet.profile.Rating()); o != nil && o.open() > 0 && o.unanswered > 0 {
-		p.lostUplink(o.flow, o.settledAt)
+		p.lostUplink(o, o.open())
 	}
 }
 

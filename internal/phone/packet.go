@@ -90,7 +90,7 @@ func (p *phone) send(ip session.Packet) {
 	}
 	if p.inInterval && p.tallyUplink(ip) {
 		iv := &p.flows.interval
-		p.offeredVoice(ip)
+		p.noteOffer(ip)
 		s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, true)
 		p.listen()
 		p.transmit(radio.KindPacket, s)
@@ -102,9 +102,7 @@ func (p *phone) send(ip session.Packet) {
 	if p.endInterval(); p.state == served && p.away == 0 && p.now >= p.deafUntil {
 		p.tendLegs()
 	}
-	if ip.Voice() {
-		p.offeredVoice(ip)
-	}
+	p.noteOffer(ip)
 	s := p.stamp(ip)
 	if s != nil && s.packet.Class == frame.Voice && !p.flows.standing.Redials(p.now) { // beacons cost a full core about as much as the call would
 		p.listen()

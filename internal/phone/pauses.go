@@ -1,10 +1,12 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
 )
@@ -13,7 +15,7 @@ import (
 // itself may have stopped. So it judges each such time when the voice returns, and tells the call's other end of a drop by the numbers.
 
 const (
-	// A phone that stops sending whenever its user listens reports one such pause in mutedEvery.
+	// A phone that stops sending whenever its user listens reports one short pause in mutedEvery.
 	mutedEvery = 20 * time.Second
 
 	// A call's checkpoint is no older than checkpointLasts, unless its edge was away for so long that its core has reported that.
@@ -70,16 +72,16 @@ func (p *phone) judgePause(from mono.Time, next session.Packet) {
 	} else if p.isLent() || f.talk.recalledAt > from { // the UE may have spoken to a target
 		symptom = session.SymptomHandover
 	}
-	switch {
-	case p.relayed == nil:
-		if farTalked {
+	switch gap := f.talk.rtp.gapBefore(next, from, p.now); {
+	case p.relayed == nil, gap == gapPaused:
+		if farTalked || f.talk.rtp.reportedAt != 0 {
 			p.noteMuted(from)
 		}
 	case p.edgeStoppedSince(from):
 		p.noteUnsent(session.SymptomEdgeRestarted, from)
-	case farTalked, farPaused && p.callsPhone(): // two UEs can lose their radio together
+	case gap == gapLost, farTalked, farPaused && p.callsPhone() && symptom != session.SymptomUESilent && gap != gapBetweenCalls:
 		p.noteUnsent(symptom, from)
-	case farPaused: // the call may have been hung up, and its gateway knows. This is only the cause of a drop that it has seen.
+	case farPaused: // the call may have been hung up. This is only the cause of a drop that its other end has seen.
 		p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Core: p.node.Core(), Cell: p.cell}, from})
 	}
 }
@@ -105,11 +107,52 @@ func (p *phone) noteUnsent(symptom session.Symptom, from mono.Time) {
 	p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
 }
 
-// noteMuted reports a native phone's pause, which a gateway takes for a drop.
+// noteMuted reports a pause that ends now, which a gateway takes for a drop.
 func (p *phone) noteMuted(from mono.Time) {
-	if t := p.troubled(); t.mutedAt == 0 || from.Sub(t.mutedAt) >= mutedEvery {
+	if t := p.troubled(); t.mutedAt == 0 || from.Sub(t.mutedAt) >= mutedEvery || p.now.Sub(from) >= session.LostAfter {
 		t.mutedAt = from
-		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
+		p.notePause(from, p.node.Core())
+	}
+}
+
+func (p *phone) notePause(from mono.Time, at session.CoreID) {
+	p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(from), Core: at, Cell: p.cell}, from})
+}
+
+// noteOffer precedes the sending of each packet.
+func (p *phone) noteOffer(ip session.Packet) {
+	switch f := p.flows; {
+	case f != nil && ip.Destination() == f.spoke.Far && ip.RTCP():
+		p.offeredReport()
+	case ip.Voice():
+		p.offeredVoice(ip)
+	}
+}
+
+// offeredReport takes RTCP from a user who sends no voice for a pause. A held call may end with no further frame.
+func (p *phone) offeredReport() {
+	f := p.flows
+	last := cmp.Or(f.talk.offeredAt, f.voiceAt)
+	if p.now.Sub(last) <= dropsAfter || p.now.Sub(f.talk.rtp.reportedAt) < lastingAfter {
+		return
+	}
+	f.talk.rtp.reportedAt = p.now
+	if p.now.Sub(f.voiceTakenAt) <= dropsAfter {
+		p.notePause(last, p.node.Core())
+	}
+}
+
+// tookFromFarEnd follows each packet from the call's other end, and precedes its being noted as voice.
+func (p *phone) tookFromFarEnd(ip session.Packet, class frame.Class) {
+	f := p.flows
+	switch {
+	case !ip.RTCP():
+		f.talk.farHolds = f.talk.farHolds && class != frame.Voice
+	case p.now.Sub(f.silentSince()) > dropsAfter && !f.talk.farHolds:
+		f.talk.farHolds = true
+		if f.talk.lost && !f.talk.unanswered {
+			p.notePause(f.silentSince(), f.talk.takenAt)
+		}
 	}
 }
 

@@ -51,8 +51,14 @@ func (p *phone) planTakesForVoice(ip session.Packet) bool {
 // mayRepeat reports whether a packet is paid for, and not given up. If this copy is the first to arrive, it is billed to the present account.
 func (p *phone) mayRepeat(s *sent) bool {
 	packet := &s.packet
-	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.wallet.profile.Rating() && !packet.Exempt() && !p.wallet.pay(p, s.flow, packet.Class, packet.Size) {
+	if packet.Number <= s.flow.Closed[packet.Class] {
 		return false
+	}
+	if s.credit != p.wallet.profile.Rating() && !packet.Exempt() {
+		if !p.wallet.pay(p, s.flow, packet.Class, packet.Size) {
+			return false
+		}
+		p.wallet.flowAccountOf(p, s.flow).paidTwice += uint64(packet.Size)
 	}
 	s.credit = p.wallet.profile.Rating()
 	return true

@@ -38,6 +38,9 @@ type talk struct {
 	offeredAt mono.Time      // when its user last gave it voice, which it may have been unable to send
 	takenFrom mono.Time      // since when the far end has been heard without a pause
 	takenAt   session.CoreID // where it last was
+	farHolds  bool           // the far end has sent RTCP in its present silence, and so has only paused
+	offeredTo session.Address
+	rtp       rtpStream
 
 	offeredFrom mono.Time       // since when its user has given it voice without a pause. A relayed phone clears it in one.
 	pausedAt    mono.Time       // and when it had last done so before that
@@ -155,7 +158,7 @@ func (p *phone) offeredVoice(ip session.Packet) {
 	if last == 0 {
 		last = p.inheritedTalk(ip)
 	}
-	f.talk.offeredAt, f.talk.frozenAt = p.now, 0
+	f.talk.offeredAt, f.talk.offeredTo, f.talk.frozenAt = p.now, ip.Destination(), 0
 	paused := last == 0 || p.now.Sub(last) > dropsAfter
 	if paused {
 		f.talk.offeredFrom, f.talk.lost, f.talk.unanswered = p.now, false, false
@@ -165,6 +168,7 @@ func (p *phone) offeredVoice(ip session.Packet) {
 	if paused && last != 0 {
 		p.judgePause(last, ip)
 	}
+	f.talk.rtp.take(ip)
 	if p.now.Sub(f.voiceTakenAt) >= suspectAfter {
 		p.seekCause(!paused)
 	}
@@ -180,7 +184,7 @@ func (p *phone) watchReceiver(uplink *flow.Flow) {
 	}
 	if to.Phone() {
 		f.talk.talkedOnTo = cmp.Or(f.talk.talkedOnTo, uplink.Far)
-		if unheard > session.LostAfter {
+		if unheard > session.LostAfter && !f.talk.farHolds {
 			p.noteFarEndSilent(0)
 		}
 	} else if unheard >= lastingAfter && p.now.Sub(f.unacknowledged.since) >= lastingAfter {
@@ -221,7 +225,7 @@ func (p *phone) symptom() session.Symptom {
 	switch a := p.monitor.known(p.node.Shard()); {
 	case limited && (p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data):
 		return session.SymptomBarred
-	case limited && p.wallet.outOfCredit():
+	case p.wallet.outOfCredit() && p.callNeedsCredit():
 		return session.SymptomNoCredit
 	case limited && p.flows.standing.Held(p.now):
 		return session.SymptomNoRoom
@@ -241,6 +245,11 @@ func (p *phone) symptom() session.Symptom {
 		return session.SymptomNoAnchor
 	}
 	return session.SymptomNone
+}
+
+// callNeedsCredit reports whether the last frame that the user gave it was for neither a free nor an emergency destination.
+func (p *phone) callNeedsCredit() bool {
+	return p.exemptionOf(cmp.Or(p.flows.talk.offeredTo, p.flows.spoke.Far)) == session.Charged
 }
 
 // seekCause follows a frame that is sent while nothing is heard. A silence keeps its first symptom, since the others follow from that.
@@ -313,11 +322,11 @@ func (p *phone) heardAgain(from *source, number frame.Number) {
 	high, _ := from.Window(frame.Voice).Latest()
 	// The numbers of another flow, such as that of a new session or gateway node, say no more than a leap.
 	numbered := from.Began(frame.Voice) && from.TakenAt >= f.voiceTakenAt && !flow.Leaps(high, number)
-	talked := f.talk.talkedOnTo != 0 || f.talk.offeredFrom != 0 && f.talk.offeredFrom <= f.voiceTakenAt && p.now.Sub(f.talk.offeredAt) <= dropsAfter
+	talked := !f.talk.farHolds && (f.talk.talkedOnTo != 0 || f.talk.offeredFrom != 0 && f.talk.offeredFrom <= f.voiceTakenAt && p.now.Sub(f.talk.offeredAt) <= dropsAfter)
 	missing := (numbered && flow.LostInSilence(high, number, talked) || !numbered && talked || f.talk.unanswered) && p.now.Sub(f.voiceTakenAt) < callOverAfter
 	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && p.now.Sub(p.troubles.open.seenAt) <= dropsAfter
 	if f.talk.lost && !f.talk.unanswered && from.Began(frame.Voice) && number == high+1 { // the far end had only paused
-		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(f.silentSince()), Core: f.talk.takenAt, Cell: p.cell}, f.silentSince()})
+		p.notePause(f.silentSince(), f.talk.takenAt)
 	}
 	f.talk.lost, f.talk.unanswered, f.talk.talkedOnTo = false, false, 0
 	if !missing && !explained {
@@ -368,8 +377,8 @@ func (p *phone) noteEvent(e *Event) {
 	switch {
 	case e.Kind == Refused:
 		p.noteRefusal(e.Cause)
-	case e.Kind == Told && e.NoCredit && p.relayed != nil && p.flows != nil && p.now.Sub(p.flows.talk.offeredAt) <= dropsAfter:
-		// The edge ends the UE's PDU session, so no further frame will show the silence.
+	case e.Kind == Told && e.NoCredit && p.relayed != nil && p.flows != nil && p.now.Sub(p.flows.talk.offeredAt) <= dropsAfter && p.callNeedsCredit():
+		// The edge may end the UE's PDU session, so no further frame will show the silence.
 		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomNoCredit, Lasting: true, Core: p.node.Core(), Cell: p.cell}, p.now})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 	"baton/internal/usage/meter"
@@ -49,7 +48,7 @@ type rated struct {
 
 // walletHost is all that a wallet needs of its phone.
 type walletHost interface {
-	lostUplink(in *flow.Flow, since mono.Time)
+	lostUplink(o *flowAccount, bytes uint64)
 	waker
 	noteSender
 	sessionID() session.ID

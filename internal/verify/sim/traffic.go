@@ -56,6 +56,26 @@ type flow struct {
 	bytes int
 	every time.Duration
 	far   session.Address // on the data network, if that is not farEnd
+	rtp   *rtpSource      // nil if its packets are not RTP
+}
+
+// rtpSource is one way of one call.
+type rtpSource struct {
+	ssrc    uint32
+	frames  uint16
+	reports bool // its packets are RTCP
+}
+
+// fill writes the header of its next packet.
+func (r *rtpSource) fill(payload []byte, now time.Duration) {
+	const version, pcma, receiverReport, clockRate = 0x80, 8, 201, 8000
+	if payload[0], payload[1] = version, receiverReport; r.reports {
+		return
+	}
+	r.frames, payload[1] = r.frames+1, pcma
+	binary.BigEndian.PutUint16(payload[2:], r.frames)
+	binary.BigEndian.PutUint32(payload[4:], uint32(now/(second/clockRate)))
+	binary.BigEndian.PutUint32(payload[8:], r.ssrc)
 }
 
 // excessive reports whether a flow is marked as voice and goes beyond the allowance for it.
@@ -132,7 +152,13 @@ func (w *world) newPacket(source, destination session.Address, f flow) session.P
 	be.PutUint32(ip[12:], uint32(source))
 	be.PutUint32(ip[16:], uint32(destination))
 	if f.voice {
-		ip[1], ip[9] = 46<<2, udpProtocol
+		ip[1] = 46 << 2
+	}
+	if f.rtp != nil {
+		f.rtp.fill(ip[28:], w.now)
+	}
+	if f.voice || f.rtp != nil {
+		ip[9] = udpProtocol
 		be.PutUint32(ip[20:], rtpPort<<16|rtpPort)
 		be.PutUint16(ip[24:], uint16(len(ip)-20))
 	}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	historic "baton/internal/history/event"
+	"baton/internal/history/timeline"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// These tests play what loses nothing, and looks like a loss or a drop.
+
+// rtpFlow returns one way of a new call.
+func (s scene) rtpFlow() flow {
+	f := voiceFlow
+	f.rtp = &rtpSource{ssrc: uint32(len(s.packets)) + 1}
+	return f
+}
+
+// linesOf returns the lines of one kind in a subscriber's history.
+func (s scene) linesOf(a *subscriber, kind string) []model.Event {
+	lines := timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0)
+	return slices.DeleteFunc(lines, func(l model.Event) bool { return l.Kind != kind })
+}
+
+func (s scene) requireNoLine(kind string, of ...*subscriber) {
+	for _, a := range of {
+		if a != nil {
+			s.require(len(s.linesOf(a, kind)) == 0, "%v has %+v%s", a.sim.IMSI, s.linesOf(a, kind), s.testimony(a))
+		}
+	}
+}
+
+func withEdgesAndHistory() layout {
+	l := withWholeEdges()
+	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
+	return l
+}
+
+// Bug 4019.
+func TestACallOnHoldIsNoDrop(t *testing.T) {
+	for name, c := range map[string]struct{ reports, marked, hangsUp, moves bool }{
+		"with no RTCP": {}, "with RTCP": {reports: true}, "with RTCP that is marked as voice": {reports: true, marked: true},
+		"that is hung up": {reports: true, hangsUp: true}, "that is hung up, with marked RTCP": {reports: true, marked: true, hangsUp: true},
+		"that is handed over": {reports: true, moves: true},
+	} {
+		for _, toPhone := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", toPhone), func(t *testing.T) {
+				t.Parallel()
+				playSeed(t, 1, withEdgesAndHistory(), func(s scene) {
+					held, holder, call := s.registered(planeA), (*subscriber)(nil), &talk{}
+					if toPhone {
+						holder = s.registered(planeA)
+					}
+					voice, first := s.rtpFlow(), &talk{}
+					s.stream(call, holder, held, s.rtpFlow())
+					s.stream(first, held, holder, voice)
+					if c.reports {
+						s.stream(call, held, holder, flow{voice: c.marked, bytes: 88, every: 5500 * ms, rtp: &rtpSource{reports: true}})
+					}
+					s.run(2 * second)
+					first.over = true
+					if c.moves {
+						s.after(second, func() { s.move(held, 2*second, planeB) })
+					}
+					if s.run(13 * second); !c.hangsUp {
+						s.stream(call, held, holder, voice)
+						s.run(second)
+					}
+					call.over = true
+					s.run(5 * second)
+					s.requireNoLine("drop", held, holder)
+					s.require(len(s.linesOf(held, "pause")) == 1, "it has %+v", s.linesOf(held, "pause"))
+				})
+			})
+		}
+	}
+}
+
+// Bug 4280.
+func TestARedialOnTheSamePortsIsNoDrop(t *testing.T) {
+	for _, isRTP := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRTP), func(t *testing.T) {
+			t.Parallel()
+			playSeed(t, 1, withEdgesAndHistory(), func(s scene) {
+				a, b := s.registered(planeA), s.registered(planeA)
+				for range 2 {
+					call, there, back := &talk{}, voiceFlow, voiceFlow
+					if isRTP {
+						there, back = s.rtpFlow(), s.rtpFlow()
+					}
+					s.stream(call, a, b, there)
+					s.stream(call, b, a, back)
+					s.run(2 * second)
+					call.over = true
+					s.run(1500 * ms)
+				}
+				s.requireNoLine("drop", a, b)
+			})
+		})
+	}
+}
+
+// Bug 3188. Nothing but the UEs' own numbers tells this from a redial.
+func TestAHistoryHasTheDropOfTwoUEsThatLoseTheirRadioTogether(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, withEdgesAndHistory(), func(s scene) {
+		a, b, call := s.registered(planeA), s.registered(planeA), &talk{}
+		s.stream(call, a, b, s.rtpFlow())
+		s.stream(call, b, a, s.rtpFlow())
+		s.run(2 * second)
+		s.setCover(a)
+		s.setCover(b)
+		s.run(4 * second)
+		s.setCover(a, cover{planeA, never})
+		s.setCover(b, cover{planeA, never})
+		s.run(4 * second)
+		s.hush(call)
+		for _, end := range []*subscriber{a, b} {
+			drops := s.linesOf(end, "drop")
+			s.require(len(drops) == 1 && drops[0].Cause == string(timeline.Access), "it has %+v", drops)
+		}
+	})
+}
+
+// Bug 4019.
+func TestACallThatNeedsNoCreditDoesNotDropWithTheBalance(t *testing.T) {
+	for _, far := range []session.Address{emergencyCentre, topUpPage} {
+		t.Run(far.String(), func(t *testing.T) {
+			t.Parallel()
+			playSeed(t, 1, withDestinations(withEdgesAndHistory()), func(s scene) {
+				a := s.registered(planeA)
+				s.putPlan("sold", session.Service{Voice: true, Data: true, FreeDestinations: true})
+				s.finishCalls()
+				s.edit(a, admin.Change{Action: admin.SetPlan, Plan: "sold"})
+				s.run(second)
+				call := s.converse(a, nil, voiceFlow.with(far))
+				s.run(2 * second)
+				began := s.now
+				s.change(a, admin.Change{Action: admin.SetBalance})
+				s.run(4 * second)
+				call.over = true
+				s.run(2 * second)
+				s.require(s.longestUplinkSilence(a, began) < dropLimit, "the call has dropped")
+				s.requireNoLine("drop", a)
+			})
+		})
+	}
+}
+
+// Bug 4019. The packets that are on their way are counted under another account than their phone's.
+func TestAChangeOfAccountIsNoLoss(t *testing.T) {
+	for name, prepaid := range map[string]bool{"postpaid": false, "prepaid": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playSeed(t, 1, withHistory(), func(s scene) {
+				a, upload := s.attached(planeA), &talk{}
+				if prepaid {
+					s.change(a, admin.Change{Action: admin.SetBalance, Bytes: 1e9})
+				}
+				s.run(second)
+				s.stream(upload, a, nil, flow{bytes: 200, every: 3 * ms})
+				s.run(second)
+				s.change(a, admin.Change{Action: admin.AddBundle, Bytes: 1e9, Key: "paid", ExpiresUnix: startUnixMs/1000 + 3600})
+				s.run(3 * second)
+				upload.over = true
+				s.run(15 * second)
+				s.require(!slices.ContainsFunc(s.packets, func(p packet) bool { return p.copies == 0 }), "a packet was lost")
+				s.requireNoLine("loss", a)
+			})
+		})
+	}
+}
+
+// Bug 4281.
+func TestLostVoiceIsNoLossOfData(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, withHistory(), func(s scene) {
+		a := s.attached(planeA)
+		browsing := s.converse(a, nil, dataFlow)
+		s.run(second)
+		s.hush(browsing)
+		call := s.converse(a, nil, voiceFlow)
+		s.run(3 * second)
+		s.after(2*second, s.fade(a))
+		s.run(5 * second)
+		call.over = true
+		s.run(15 * second)
+		s.require(len(s.linesOf(a, "drop")) == 1, "it has %+v", s.linesOf(a, "drop"))
+		s.requireNoLine("loss", a)
+	})
+}
