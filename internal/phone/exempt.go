@@ -113,10 +113,13 @@ func (p *phone) sayEmergency() {
 // InEmergency reports whether a phone has lately sent to an emergency destination.
 func (b *Beam) InEmergency(now mono.Time, i Index) bool {
 	p := b.at(now, i)
-	return p.flows != nil && p.inEmergency()
+	return p.inEmergency()
 }
 
 func (p *phone) inEmergency() bool {
+	if p.flows == nil {
+		return false
+	}
 	x := p.flows.exempt
 	return x != nil && x.locatedAt != 0 && p.now.Sub(x.locatedAt) < session.EmergencyLasts
 }

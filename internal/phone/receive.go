@@ -71,7 +71,7 @@ func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64
 func (b *Beam) Sheds() bool { return b.shed != nil }
 
 func (b *Beam) mayShed(p *phone) bool {
-	return p == nil || (p.flows == nil || !p.inEmergency()) && !b.spared(int(p.index))
+	return p == nil || !p.inEmergency() && !b.spared(int(p.index))
 }
 
 // hears reports whether a phone's one radio can take something from that node now.

@@ -175,7 +175,7 @@ func (p *phone) leaveTarget() bool {
 // awaitsOverloadedTarget reports whether a phone expects its ticket to wait in a queue. To go back would only cost the target a second handover.
 func (p *phone) awaitsOverloadedTarget() bool {
 	died := p.now.Sub(p.silentSince(p.monitor.shard(p.node.Shard()))) >= 2*beaconPatience
-	return !died && p.monitor.overloaded(p.now, p.node.Shard()) && (p.flows == nil || !p.inEmergency())
+	return !died && p.monitor.overloaded(p.now, p.node.Shard()) && !p.inEmergency()
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
