@@ -10,6 +10,7 @@ import (
 
 	historic "baton/internal/history/event"
 	"baton/internal/history/timeline"
+	"baton/internal/model/level"
 	"baton/internal/operator/api/model"
 )
 
@@ -184,10 +185,17 @@ func (s scene) silences(from, to *subscriber, since time.Duration) (found []peri
 }
 
 // Bug 2506. The source has let the UE go, and the target's core has heard nothing.
+// From level 7 the UE is rescued from its keeper's copy.
 func TestACallThatDiesWithItsTargetIsInItsHistory(t *testing.T) {
+	for _, at := range []level.Level{level.V6, level.V7} {
+		loseACallWithItsTarget(t, at)
+	}
+}
+
+func loseACallWithItsTarget(t *testing.T, at level.Level) {
 	l := withWholeEdges()
 	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
-	playSeed(t, 1, l, func(s scene) {
+	playSeedAt(t, at, 1, l, func(s scene) {
 		a, target := s.registered(planeA), s.edges[2]
 		call, was := s.converse(a, nil, voiceFlow), a.handset.session
 		s.run(2 * second)
@@ -203,6 +211,7 @@ func TestACallThatDiesWithItsTargetIsInItsHistory(t *testing.T) {
 		call.over = true
 		s.run(3 * second)
 		wrong := s.misreported([2]*subscriber{a, nil}, began)
-		s.require(a.handset.session != was && len(wrong) == 0, "it has kept its session, or: %s", wrong)
+		kept := a.handset.session == was
+		s.require(kept == (at >= level.V7) && len(wrong) == 0, "at level %d it has kept its session: %v; misreported: %s", at, kept, wrong)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/admin"
@@ -65,7 +66,12 @@ func stage(t *testing.T, name string, seeds uint64, l layout, script func(scene)
 }
 
 func playSeed(t *testing.T, seed uint64, l layout, script func(scene)) {
+	playSeedAt(t, level.Newest, seed, l, script)
+}
+
+func playSeedAt(t *testing.T, at level.Level, seed uint64, l layout, script func(scene)) {
 	w := newWorld(seed, steps())
+	w.firstLevel = at
 	if v := w.play(func() { w.build(l); script(scene{w}) }); v != nil {
 		t.Errorf("seed %d: %v", seed, v)
 	}
