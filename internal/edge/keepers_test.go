@@ -15,6 +15,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
 
@@ -331,4 +332,28 @@ func TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove(t *test
 			}
 		})
 	}
+}
+
+// Bug 4165. Its copy knows nothing of its last packets.
+func TestAUEThatItsOwnEdgeRescuesSpendsNoCreditTwice(t *testing.T) {
+	const packet, balance = 88, 300 * 88
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: balance})[0], r.a1)
+	talk := func(packets int) {
+		for range packets {
+			r.sendUp(p, false)
+			r.sendDown(p, p.Address, false)
+			r.wait(5 * ms)
+		}
+	}
+	r.wait(5 * second)
+	talk(80)
+	r.wait(second) // what it had not reported would go unbilled
+	r.killWithItsMachine(func() {})
+	r.Await(10*second, "the UE is rescued", func() bool { return r.a.count(edge.Rescues) == 1 })
+	r.wait(30 * second)
+	before := len(p.up.heard)
+	talk(200)
+	used := packet * (len(p.up.heard) + len(p.down.heard))
+	r.require(len(p.up.heard) > before && used <= balance, "it has sent %d more packets, and used %d bytes of %d", len(p.up.heard)-before, used, balance)
 }

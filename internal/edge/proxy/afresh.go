@@ -70,13 +70,13 @@ func (p *Proxy) sendInPassing(to session.NodeID, m message) {
 	}
 }
 
-// afreshSaid owes an edge all the copies that it has lost. That takes a look at every UE, so it is done once in afreshAfter at most.
+// afreshSaid owes an edge all the copies that it has lost. That takes a look at every UE, so it is done once in afreshEvery at most.
 func (p *Proxy) afreshSaid(from session.NodeID, m *afresh) {
 	switch n, b := p.neighbour(from), &p.beginning; {
 	case m.Noted && m.Number == b.Number:
 		b.untold = slices.DeleteFunc(b.untold, func(edge session.NodeID) bool { return edge == from })
 		return
-	case m.Noted, m.Number != n.began && n.beganAt != 0 && p.now.Sub(n.beganAt) < afreshAfter:
+	case m.Noted, m.Number != n.began && n.beganAt != 0 && p.now.Sub(n.beganAt) < afreshEvery:
 		return
 	case m.Number != n.began:
 		n.began, n.beganAt = m.Number, p.now
