@@ -4,8 +4,9 @@ package edge
 // So a turn sends about pagesPerTurn of those messages by the way. Further pages wait for the room that first messages leave: see openings.go.
 const (
 	pagesPerTurn = 256
-	// pagesPerOpening cost about as much as one first message.
-	pagesPerOpening = 16
+	// pagesPerOpening take the room of one first message. They cost more, but each gNB is sent a packet in each such turn, and
+	// that costs more still unless several pages share it.
+	pagesPerOpening = 192
 )
 
 // broadcasts is the pages that wait to be sent by all of the edge's gNBs, oldest first.
