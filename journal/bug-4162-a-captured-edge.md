@@ -55,3 +55,11 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 **A wrong guess.** The thief's first attack on the holder failed at level 6 too. The honest edge's challenge had come first. The test now gives the thief the shorter path.
 
 **Runs.** With real processes at level 6, an edge of 0.8.0 and a new one fetched and rescued each other's UEs, 20 of 20 each way.
+
+## Bug 4173: the fix let a stale copy block the next rescue
+
+**Found by** a model tester of this change, with real processes: half of 40 UEs lost their sessions.
+
+A keeper now passes a copy before any challenge. If that rescue got no further, the asker kept the copy for ten minutes. At the UE's next rescue the home refused it, and the keeper's current copy, which has the same name, counted as tried.
+
+A new fetch now begins by dropping what was passed for earlier ones. To refuse by epoch would also have cured it, but could start a rescue from a state that is minutes old. The test is `TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue`.

@@ -357,3 +357,32 @@ func TestAUEThatItsOwnEdgeRescuesSpendsNoCreditTwice(t *testing.T) {
 	used := packet * (len(p.up.heard) + len(p.down.heard))
 	r.require(len(p.up.heard) > before && used <= balance, "it has sent %d more packets, and used %d bytes of %d", len(p.up.heard)-before, used, balance)
 }
+
+// Bug 4173. Their first rescue is passed its copies, and gets no further while their home is away.
+func TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue(t *testing.T) {
+	r := newRigOfThree(t)
+	crowd := r.sleepers(8, 7)
+	r.wait(second)
+	kept := r.b.Copies()
+	holder, ground := r.Topology.MeshAddress(r.a.id), r.Topology.MeshAddress(federationtest.Ground)
+	r.Drop = func(from, to netip.AddrPort) bool { return from == holder || to == holder || to == ground }
+	for _, p := range crowd {
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+	}
+	r.Await(3*second, "the copies are passed", func() bool { return kept < len(crowd) && r.b.Copies() == len(crowd) })
+	for _, p := range crowd {
+		p.Camp(r.a1.GNB)
+	}
+	r.Drop = nil
+	r.wait(20 * second)
+	for _, p := range crowd {
+		r.ping(p)
+		r.handOver(p, r.c1)
+		r.handOver(p, r.a1)
+		r.sleep(p)
+	}
+	r.wait(second)
+	r.cutOffWithCore()
+	r.requireKeptAt(r.b1, crowd)
+}

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -20,6 +21,15 @@ const (
 
 // lead is a keeper's word that it has a copy of a stranger, and from which edge.
 type lead struct{ keeper, holder session.NodeID }
+
+// dropPassedCopies precedes a fetch. Nobody renews or withdraws a copy that a keeper has passed, so it serves only the fetches that asked for it.
+func (e *Edge) dropPassedCopies(name n2.TMSI) {
+	for _, d := range e.dormantNames[name] {
+		if d.PassedBy != 0 && len(e.fetches[name]) == 0 {
+			e.proxy.DropCopy(d.Copy)
+		}
+	}
+}
 
 // noteLead follows that word, and asks the edge that it names. A holder of zero takes back all that the keeper has named.
 func (e *Edge) noteLead(f *fetch, l lead) {

@@ -71,6 +71,7 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 		return
 	}
 	e.counters[Fetches]++
+	e.dropPassedCopies(name)
 	e.addFetch(&fetch{conn: c, message: m, name: name})
 	e.guessAlias(name, m.NAS)
 	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {

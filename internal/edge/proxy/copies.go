@@ -157,6 +157,13 @@ func (p *Proxy) expireDormants() {
 	}
 }
 
+// DropCopy forgets a dormant one. DormantDropped follows.
+func (p *Proxy) DropCopy(c Copy) {
+	if h := p.headOf(c); h != nil {
+		p.dropDormant(h)
+	}
+}
+
 // CopiesOf returns a session's dormant ones.
 func (p *Proxy) CopiesOf(id session.ID) (all []Copy) {
 	p.restoreDormant(id)
