@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
+	"baton/internal/edge"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/proxy"
@@ -31,6 +32,8 @@ const (
 	showEvery = 100 * time.Millisecond
 	// A member that is told to end waits leavePatience at most for a takeover, its own or the other's.
 	leavePatience = time.Second
+	// An edge is in a storm for stormFor after stormMoves between two of its reports.
+	stormMoves, stormFor = 50, 3 * time.Second
 	// lookEvery is how often a loop that must wait for the gate looks again.
 	lookEvery = 200 * time.Microsecond
 )
@@ -48,6 +51,7 @@ type gate struct {
 	frames          sync.Pool
 	yields, leaving atomic.Bool
 	stop            atomic.Bool
+	stormUntil      atomic.Int64
 	stoppedIn       atomic.Uint64 // the last pairing in which it has given way
 
 	// For the loop.
@@ -148,6 +152,7 @@ func (g *gate) run() {
 		batch := g.conn.Read(0, due)
 		now := mono.Now()
 		m.Woke(now, sleptAt, due)
+		m.SetStorm(now < mono.Time(g.stormUntil.Load()))
 		m.SetLame(g.addresses.Lame())
 		m.SetTopology(g.latest.Load())
 		for i := 0; i < len(batch) && !g.lab.Cut(); i++ {
@@ -285,6 +290,15 @@ func (l *loop) keepDocuments() {
 	if l.gate != nil {
 		l.records.Put(records.Documents, 0, wire.Append(nil, &l.state.Documents))
 	}
+}
+
+// noteStorm follows each report.
+func (l *loop) noteStorm(now mono.Time, c *edge.Counters) {
+	moves := c[edge.HandoversIn] + c[edge.HandoversOut] + c[edge.IdleMovesIn] + c[edge.IdleMovesOut]
+	if l.gate != nil && moves-l.moves >= stormMoves {
+		l.gate.stormUntil.Store(int64(now.Add(stormFor)))
+	}
+	l.moves = moves
 }
 
 // settleLastPiece passes on the deposed member's word, once.

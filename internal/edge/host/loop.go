@@ -58,6 +58,7 @@ type loop struct {
 	shown *standing // in its last report
 
 	awaitsLastPiece bool
+	moves           uint64 // at its last report
 	namesMirrored   bool
 	mirrorNamesAt   mono.Time
 

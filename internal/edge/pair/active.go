@@ -56,6 +56,8 @@ type active struct {
 	yieldedAt mono.Time // when it first told its mirror so, in this pairing
 
 	notWorseAt mono.Time
+	inStorm    bool
+	shuns      bool   // its mirror, for being slow
 	givesWay   string // why, if it does
 	stopped    bool   // its loop has, for that
 }
@@ -238,7 +240,7 @@ func (m *Member) watchMirror() (next mono.Time) {
 	// A mirror that claims and does not win has no use for this pairing, and its claim may have spoilt it for this member too.
 	mirrorClaims := p.claims && p.pairing == m.seat.terms.id
 	awaitsMirror := a.yieldedAt != 0 && m.now.Sub(a.yieldedAt) < yieldPatience || m.missesCore() && m.now.Sub(m.panel.wholeAt) < lossyPatience
-	if !a.wantsOut && !awaitsMirror && (mirrorClaims || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
+	if !a.wantsOut && !awaitsMirror && (mirrorClaims || a.shuns || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
 		a.wantsOut = true
 		m.link.hurry()
 	}
@@ -258,7 +260,7 @@ func (m *Member) seekMirror() {
 		a.streams++
 		a.stream = &stream{number: a.streams}
 		m.counts.copies++
-	case s.whole && s.end()-s.acked < window && m.silent < activePatience/2 && m.now >= a.pairAt && p.pairing == 0:
+	case s.whole && s.end()-s.acked < window && m.silent < activePatience/2 && m.now >= a.pairAt && !a.shuns && p.pairing == 0:
 		if chosen := m.chooseWitnesses(); len(chosen) > 0 {
 			m.enter(terms{witness.PairingID(m.random.Uint64() | 1), chosen})
 		}

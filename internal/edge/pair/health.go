@@ -17,6 +17,9 @@ import (
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other.
 	slowSteal mono.Steal = 20
+	// Every message waits for the mirror. So in a storm, a slow one that loses uselessSteal is left unpaired. It could not carry the calls,
+	// and the UEs that move have copies at their targets.
+	uselessSteal mono.Steal = 45
 	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
 	// So the next wait is worseFactor times as long, until worseForgotten has passed.
 	worseFor, worseFactor, worseForgotten = time.Second, 8, time.Hour
@@ -58,6 +61,9 @@ type machine struct {
 
 // SetLame says why packets for the edge's addresses cannot reach this machine, or nothing if they can.
 func (m *Member) SetLame(why string) { m.machine.lame = why }
+
+// SetStorm says whether many UEs are moving to or from the edge.
+func (m *Member) SetStorm(is bool) { m.active.inStorm = is }
 
 // Woke takes each sleep of the Member's goroutine, which was to end at due.
 func (m *Member) Woke(now, sleptAt, due mono.Time) { m.machine.steal.Woke(now, sleptAt, due) }
@@ -102,6 +108,7 @@ func (m *Member) compare() {
 	if !own.isWorseThan(mirror) || !m.link.hears(m.now) {
 		a.notWorseAt = m.now
 	}
+	a.shuns = a.inStorm && mirror.isSlowBeside(own) && mirror.isWorseThan(own) && (a.shuns || mirror.steal >= uselessSteal)
 	if past.gaveWayAt == 0 || m.now.Sub(past.gaveWayAt) > worseForgotten {
 		past.worseWait = worseFor
 	}

@@ -125,6 +125,25 @@ func TestASlowMemberGivesWayToASoundOneAndToNoOther(t *testing.T) {
 	}
 }
 
+// Bug 4046.
+func TestOnlyAStormLeavesAMirrorUnpairedThatHasLostMostOfItsTime(t *testing.T) {
+	for _, share := range []float64{0.25, 0.7} {
+		y := settledToy(t, 3)
+		active, mirror := y.awaitPair(ms)
+		mirror.Rob(share, always)
+		y.run(5 * time.Second)
+		y.awaitPair(time.Second)
+		active.Member().SetStorm(true)
+		y.run(100 * ms)
+		y.silence = 0
+		if y.run(2 * time.Second); (y.silence < 3*ms && strings.Contains(active.Trouble(), "too slow")) != (share > 0.5) {
+			t.Errorf("beside a mirror that loses %v it is silent for %v, and says %q", share, y.silence, active.Trouble())
+		}
+		active.Member().SetStorm(false)
+		y.awaitPair(time.Second)
+	}
+}
+
 func TestMembersThatAreSlowOnlyWhileTheyServeSoonStopTakingTurns(t *testing.T) {
 	y := settledToy(t, 3)
 	for _, m := range y.Machines {

@@ -194,6 +194,8 @@ func (m *Member) Trouble() string {
 		return partner + " could not serve: " + m.link.partner.health.lame
 	case m.Role() == Active || m.Role() == Mirror:
 		return ""
+	case heard && m.active.shuns:
+		return "the machine of " + partner + " is too slow for a storm"
 	case !heard && m.link.forgedLately(m.now):
 		return partner + " has other credentials; renew the edge's, and give them to both members"
 	case heard && m.link.partner.format != records.Format:
