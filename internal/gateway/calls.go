@@ -36,6 +36,7 @@ type call struct {
 	talkingIn, silentIn uint32
 	// Of the present silence: it has been counted as a drop, or another node should be hearing the phone.
 	dropped, elsewhere bool
+	offered            bool // this node has offered to take the phone from another since it last heard it
 }
 
 // awaited reports whether the far end has gone on talking ever since the phone was last heard.
@@ -43,10 +44,15 @@ func (c *call) awaited(now mono.Time) bool {
 	return c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter
 }
 
-// invited follows an offer to take a phone from another node. That one has been hearing any call that is silent here.
-// A call that is not stays as it is: the offer is for the phone's data, which may keep to the other node for long.
+// invited follows an offer to take a phone from another node. That one has been hearing any call that is silent here, for however long.
+// A call that goes on stays as it is: the offer is for the phone's data, which may keep to the other node for long.
 func (c *call) invited(now mono.Time) {
-	if now.Sub(c.heardAt) > dropAfter {
+	c.offered = true
+	c.forgetIfAway(now)
+}
+
+func (c *call) forgetIfAway(now mono.Time) {
+	if c.offered && now.Sub(c.heardAt) > dropAfter {
 		*c = call{talkingIn: c.talkingIn}
 	}
 }
@@ -71,6 +77,7 @@ type calls struct {
 
 // heard notes the first copy of a voice frame from a phone.
 func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
+	c.forgetIfAway(now)
 	silence := now.Sub(c.heardAt)
 	resumes := c.dropped && c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter+tellEvery
 	if c.heardAt == 0 || silence > overAfter && !resumes {
@@ -97,7 +104,7 @@ func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 		c.high = n
 	}
 	cs.total.Heard++
-	c.heardAt, c.dropped, c.elsewhere = now, false, false
+	c.heardAt, c.dropped, c.elsewhere, c.offered = now, false, false, false
 	cs.count(&c.talkingIn, &cs.talking)
 }
 
@@ -136,6 +143,7 @@ func (cs *calls) told(now mono.Time, c *call, talked time.Duration, belongsElsew
 // judge follows word of the far end's voice. The downlink may enter by any node, and nobody tells one that a phone has left it.
 // So it asks of a silent call whether that belongs elsewhere.
 func (cs *calls) judge(now mono.Time, c *call, belongsElsewhere func() bool) {
+	c.forgetIfAway(now)
 	silence := now.Sub(c.heardAt)
 	if silence <= dropAfter || silence > overAfter || !c.awaited(now) {
 		return

@@ -102,6 +102,28 @@ func TestAGatewayListsNoDropThatItHasNotWitnessed(t *testing.T) {
 	}
 }
 
+// Bug 4283. Each flow has its own numbers, so those of a call that returns follow each other.
+func TestACallThatIsSoonInvitedBackWasNotSilent(t *testing.T) {
+	const began = mono.Time(time.Hour)
+	for _, goesOn := range []bool{false, true} {
+		var cs calls
+		var c call
+		for n := range frame.Number(40) {
+			now := began.Add(time.Duration(n) * 20 * time.Millisecond)
+			cs.sent(now, &c, func() bool { return false })
+			switch {
+			case n == 10:
+				c.invited(now)
+			case n == 0, n == 11 && goesOn, n == 39:
+				cs.heard(now, &c, c.high+1)
+			}
+		}
+		if (cs.total.Drops == 1) != goesOn { // a call that was heard after the offer has since dropped here
+			t.Errorf("heard after the offer: %v, and it has %+v", goesOn, cs.drops)
+		}
+	}
+}
+
 // Bug 365.
 func TestASilenceCountsAsOneDropHoweverItEnds(t *testing.T) {
 	const second = 50

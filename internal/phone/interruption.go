@@ -17,6 +17,7 @@ const ackedWithin = 100 * time.Millisecond
 // unacknowledged is the voice that a phone has sent since a gateway's last Ack.
 type unacknowledged struct {
 	since         mono.Time // zero if there is none
+	turnedAt      mono.Time // of its first frame for the latest
 	first, latest frame.Incarnation
 	frames        uint32 // that were for the first
 }
@@ -25,7 +26,9 @@ func (u *unacknowledged) sent(now mono.Time, to frame.Incarnation, callStarts bo
 	if u.since == 0 || callStarts {
 		*u = unacknowledged{since: now, first: to}
 	}
-	u.latest = to
+	if to != u.latest {
+		u.latest, u.turnedAt = to, now
+	}
 	if to == u.first {
 		u.frames++
 	}
@@ -37,8 +40,8 @@ func (p *phone) heardGateway(by frame.Incarnation, far session.Address) {
 	if u.since == 0 || by != u.first && by != u.latest {
 		return
 	}
-	if silence := p.now.Sub(u.since); by != u.first && silence > ackedWithin {
-		p.sendNote(far, by, true, &frame.Interrupted{Silence: silence, Lost: u.frames})
+	if by != u.first && p.now.Sub(u.since) > ackedWithin { // the wait for this Ack was no silence: its frames were being heard
+		p.sendNote(far, by, true, &frame.Interrupted{Silence: u.turnedAt.Sub(u.since), Lost: u.frames})
 	}
 	u.since = 0
 }
