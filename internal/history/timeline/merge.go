@@ -17,6 +17,7 @@ func Merge(homes ...[]event.Event) []event.Event {
 		home int // only of usage, which each home sums from its own records
 	}
 	var merged []event.Event
+	var dates [][]int64 // of each one's copies
 	places := map[original]int{}
 	for home, events := range homes {
 		for _, e := range events {
@@ -26,11 +27,15 @@ func Merge(homes ...[]event.Event) []event.Event {
 			}
 			if place, known := places[key]; known {
 				reconcile(&merged[place], &e)
+				dates[place] = append(dates[place], e.UnixMs)
 				continue
 			}
 			places[key] = len(merged)
-			merged = append(merged, e)
+			merged, dates = append(merged, e), append(dates, []int64{e.UnixMs})
 		}
+	}
+	for i := range merged {
+		merged[i].UnixMs = dateOf(merged[i].Kind, dates[i])
 	}
 	slices.SortStableFunc(merged, func(a, b event.Event) int { // those of one log entry stay in its order
 		return cmp.Or(bytes.Compare(a.IMSI[:], b.IMSI[:]), cmp.Compare(a.UnixMs, b.UnixMs))
@@ -38,10 +43,18 @@ func Merge(homes ...[]event.Event) []event.Event {
 	return merged
 }
 
-// reconcile improves an event by a copy. A replica that got a sighting late has dated it late, and one that restarted within a window has summed only a part.
-// What a bundle had left only falls.
+// dateOf chooses among the dates of an event's copies. A replica that was paused dates a sighting late, or early if its siblings'
+// clocks have waited for it too, so the others outvote it. A sum begins with the first record that any replica has.
+func dateOf(kind event.Kind, dates []int64) int64 {
+	if slices.Sort(dates); kind == event.Used {
+		return dates[0]
+	}
+	return dates[(len(dates)-1)/2]
+}
+
+// reconcile improves an event by a copy. A replica that restarted within a window has summed only a part. What a bundle had left only falls.
 func reconcile(m, e *event.Event) {
-	m.UnixMs, m.Bytes = min(m.UnixMs, e.UnixMs), min(m.Bytes, e.Bytes)
+	m.Bytes = min(m.Bytes, e.Bytes)
 	m.Usage = event.Usage{
 		UplinkBytes: max(m.Usage.UplinkBytes, e.Usage.UplinkBytes), DownlinkBytes: max(m.Usage.DownlinkBytes, e.Usage.DownlinkBytes),
 		CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events), SMS: max(m.Usage.SMS, e.Usage.SMS),

@@ -52,6 +52,18 @@ func TestEachDropIsToldOnceWithItsCause(t *testing.T) {
 	}
 }
 
+// Bug 3193.
+func TestOneReplicaDoesNotMisdateASighting(t *testing.T) {
+	right := silence(100_000, 800, session.SymptomUplinkLost)
+	for _, offMs := range []int64{-600, 600} {
+		wrong := right
+		wrong.UnixMs += offMs
+		if got := Merge([]event.Event{wrong, right, right}); len(got) != 1 || got[0] != right {
+			t.Errorf("beside a copy that is off by %d ms, got %+v", offMs, got)
+		}
+	}
+}
+
 func TestAPartOfASumIsNotAddedToTheWhole(t *testing.T) {
 	whole := event.Event{Kind: event.Used, IMSI: somebody, UnixMs: 10, Serial: 3, Usage: event.Usage{UplinkBytes: 900}}
 	part := whole
