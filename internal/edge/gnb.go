@@ -99,6 +99,9 @@ func (e *Edge) dropConnections(g *gnb) {
 	e.retireInherited(g)
 	e.disinherit(n2.GNBID(g.ID))
 	for _, c := range g.inOrder(func(*connection) bool { return true }) {
+		if u := c.ue; u != nil && u.conn == c {
+			e.proxy.NoteLostGNB(e.now, u.phone)
+		}
 		e.closed(c)
 	}
 }

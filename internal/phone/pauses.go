@@ -18,7 +18,7 @@ const (
 	// A phone that stops sending whenever its user listens reports one short pause in mutedEvery.
 	mutedEvery = 20 * time.Second
 
-	// A call's checkpoint is no older than checkpointLasts, unless its edge was away for so long that its core has reported that.
+	// A call's checkpoint is no older than checkpointLasts when its edge stops.
 	checkpointLasts = 4 * time.Second
 	// A call that resumes on its ports within redialTakes was not hung up and dialled again.
 	redialTakes = 3 * time.Second
@@ -31,13 +31,24 @@ func (p *phone) inheritedTalk(next session.Packet) mono.Time {
 	switch {
 	case f.talk.madeAt <= f.voiceAt:
 		return f.voiceAt
-	case f.talk.offeredFrom == 0 || f.talk.madeAt.Sub(f.voiceAt) > checkpointLasts || !f.goesOnWith(next):
+	case f.talk.offeredFrom == 0 || p.predecessorsEnd().Sub(f.voiceAt) > checkpointLasts || !f.goesOnWith(next):
 		return 0
 	}
 	if p.callsPhone() || f.voiceAt.Sub(f.voiceTakenAt) > dropsAfter { // or the numbers of its downlink will tell
 		p.judgeTakeover()
 	}
 	return f.talk.madeAt
+}
+
+// predecessorsEnd returns the latest time at which the phone that this one was made from can have run.
+func (p *phone) predecessorsEnd() mono.Time {
+	t := &p.flows.talk
+	if t.madeBy == session.SymptomEdgeRestarted && p.relayed != nil {
+		if from, _ := p.relay.LastStop(); from != 0 {
+			return min(from, t.madeAt)
+		}
+	}
+	return t.madeAt
 }
 
 // endTalk has a new checkpoint taken once a UE's voice has stopped, or a successor would take its call to have lasted.
@@ -154,6 +165,17 @@ func (p *phone) tookFromFarEnd(ip session.Packet, class frame.Class) {
 			p.notePause(f.silentSince(), f.talk.takenAt)
 		}
 	}
+}
+
+// NoteLostGNB has a phone report that its UE's gNB has gone, if that may be why its voice has stopped. An edge can take seconds to learn so.
+// If the voice had only just stopped the report is lasting, since no other witness may be left.
+func (b *Beam) NoteLostGNB(now mono.Time, i Index) {
+	p := b.at(now, i)
+	if p.flows == nil || p.flows.talk.offeredAt == 0 || p.now.Sub(p.flows.talk.offeredAt) > callOverAfter || p.frozen() {
+		return
+	}
+	last, core := p.flows.talk.offeredAt, p.node.Core()
+	p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomUESilent, Lasting: p.now.Sub(last) < session.InCallFor, Core: core, Target: core, Cell: p.cell}, last})
 }
 
 // NoteStop has a phone report that its call has been silent since some time, because its edge did not run.

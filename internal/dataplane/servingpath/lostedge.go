@@ -11,6 +11,7 @@ import (
 )
 
 // When its leader misses an edge, a replica reports that edge's sessions for their histories. Only it knows which were in a call.
+// That is no word of a drop, since a call may end at any time: a history lists one only if another has witnessed it.
 // It leaves those calls to an edge that is soon back with its records, since only that knows when it stopped.
 
 const (
@@ -55,7 +56,11 @@ func (p *Path) edgeSilent(m *peer.EdgeSilent) {
 			reports = append(reports, unserved{b.ID, since, t})
 		}
 		if !wasOpen && (m.Lasting || m.Afresh) && b.traffic != nil && min(b.traffic.voiceAt, b.heardAt) > from.Add(-inCall) {
-			report(session.SymptomEdgeDown, max(from, b.heardAt), true) // the leader may have missed the edge while its calls went on
+			since := from
+			if m.Lasting || b.heardAt < from.Add(m.Length) { // the leader may have missed the edge while its calls went on
+				since = max(from, b.heardAt)
+			}
+			report(session.SymptomEdgeDown, since, true)
 		}
 		if m.Length >= shortestOutage && p.first(b) {
 			report(session.SymptomUnserved, from, m.Lasting)

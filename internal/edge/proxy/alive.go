@@ -43,6 +43,13 @@ func (p *Proxy) noteLateArrival(u *ue) {
 	}
 }
 
+// NoteLostGNB says that a UE's connection has ended with all those of its gNB, for the history of any call.
+func (p *Proxy) NoteLostGNB(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil && u.phase == resident {
+		p.beam.NoteLostGNB(now, id.index())
+	}
+}
+
 // sayAlive tells each shard of the core, and returns when to call it again. What waited in a queue would make a stop seem longer, so it leaves that out.
 func (p *Proxy) sayAlive() mono.Time {
 	if p.lane != 0 && !p.HasPhones() {

@@ -52,6 +52,8 @@ type Drop struct {
 	event.Event // the best witness's, with the time and the length of the whole
 	Cause       Cause
 	Culprit     session.CoreID // the core that the cause speaks of
+	// Unwitnessed says that its edge or gNB was lost during the call, and that nobody saw what became of that. It may just have been hung up.
+	Unwitnessed bool
 }
 
 // Drops finds the silences in events that Merge has returned.
@@ -81,26 +83,30 @@ func (v evidence) drops() (drops []Drop) {
 		}
 		e.Symptom = symptomOf(&e)
 		if len(drops) == 0 || e.UnixMs > drops[len(drops)-1].EndUnixMs()+slackMs {
-			drops = append(drops, Drop{Event: e})
+			drops = append(drops, Drop{Event: e, Unwitnessed: isOfLostWitness(&e)})
 			continue
 		}
 		drops[len(drops)-1].join(e)
 	}
-	drops = slices.DeleteFunc(drops, func(d Drop) bool { return v.followsDetach(d) || d.isOnlyACause() })
+	drops = slices.DeleteFunc(drops, func(d Drop) bool { return v.followsDetach(d) || isOnlyACause(&d.Event) })
 	for i := range drops {
 		drops[i].Cause, drops[i].Culprit = v.cause(&drops[i].Event)
 	}
 	return drops
 }
 
-// A phone reports both of these as a lasting session.SymptomDownlinkLost, which every release can pass on.
+// A phone reports these in forms that every release can pass on: the first two as a lasting session.SymptomDownlinkLost,
+// and the last as a session.SymptomUESilent that has a Target.
 const (
 	symptomFarEndSilent session.Symptom = math.MaxUint8 - iota
 	symptomGatewaySilent
+	symptomGNBLost
 )
 
 func symptomOf(silence *event.Event) session.Symptom {
 	switch {
+	case silence.Symptom == session.SymptomUESilent && silence.Other != 0:
+		return symptomGNBLost
 	case silence.Symptom != session.SymptomDownlinkLost || !silence.Lasting:
 		return silence.Symptom
 	case silence.Other != 0:
@@ -110,8 +116,13 @@ func symptomOf(silence *event.Event) session.Symptom {
 }
 
 // isOnlyACause reports whether somebody knows what would explain a drop, but nobody has seen a silence that is long enough.
-func (d *Drop) isOnlyACause() bool {
-	return !d.Lasting && d.LengthMs < event.Milliseconds(session.DropsAfter)
+func isOnlyACause(silence *event.Event) bool {
+	return !silence.Lasting && silence.LengthMs < event.Milliseconds(session.DropsAfter)
+}
+
+// isOfLostWitness reports whether a report says only that a call was going on until its edge or gNB was lost.
+func isOfLostWitness(silence *event.Event) bool {
+	return silence.Lasting && (silence.Symptom == session.SymptomEdgeDown || silence.Symptom == symptomGNBLost)
 }
 
 // hadLeft reports whether a source has missed a UE that was just then handed over. It may not have heard so.
@@ -153,6 +164,8 @@ func (v evidence) hasNear(silence *event.Event, beforeMs, afterMs int64, is func
 
 // join adds a later report of the same silence.
 func (d *Drop) join(e event.Event) {
+	isWitness := !isOfLostWitness(&e) && !isOnlyACause(&e)
+	d.Unwitnessed = !isWitness && (d.Unwitnessed || isOfLostWitness(&e) && isOnlyACause(&d.Event))
 	from, until, lasting := d.UnixMs, d.EndUnixMs(), d.Lasting
 	if e.EndUnixMs() > until {
 		until, lasting = e.EndUnixMs(), e.Lasting
@@ -173,6 +186,9 @@ func weight(s session.Symptom) int {
 		return i
 	}
 	if s == session.SymptomEdgeDown || s == session.SymptomEdgeRestarted { // whatever else a stalled edge has seen follows from that
+		return len(vague) + 2
+	}
+	if s == symptomGNBLost {
 		return len(vague) + 1
 	}
 	return len(vague)
@@ -182,7 +198,7 @@ func weight(s session.Symptom) int {
 var plainCauses = map[session.Symptom]Cause{
 	session.SymptomNoCover: NoCover, session.SymptomNoAnchor: CutOff, session.SymptomNoCredit: NoCredit, session.SymptomBarred: Barred,
 	session.SymptomNoRoom: Overload, session.SymptomSurrendered: Surrendered, session.SymptomMuted: Muted,
-	session.SymptomUESilent: Access, session.SymptomGatewayLost: Gateway, session.SymptomFaded: Radio,
+	session.SymptomUESilent: Access, symptomGNBLost: Access, session.SymptomGatewayLost: Gateway, session.SymptomFaded: Radio,
 	session.SymptomEdgeDown: EdgeDown, session.SymptomEdgeRestarted: EdgeDown, session.SymptomUnarrived: Handover,
 }
 

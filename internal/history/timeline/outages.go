@@ -76,6 +76,19 @@ func edgeOutageLines(t *federation.Topology, events []event.Event, within event.
 	return lines
 }
 
+// addTo has the line of an edge's outage name a call that it left with no witness, and reports whether one does.
+func (d *Drop) addTo(outages []model.Event) bool {
+	i := slices.IndexFunc(outages, func(l model.Event) bool {
+		from := l.At.UnixMilli()
+		return from-slackMs <= d.UnixMs && d.UnixMs <= from+int64(l.LengthMs)
+	})
+	if i < 0 || !d.Unwitnessed || d.Cause != EdgeDown {
+		return false
+	}
+	outages[i].Text += ". Nobody saw what became of a call"
+	return true
+}
+
 // outageLine has only the end of its Text.
 func outageLine(t *federation.Topology, o *event.Event, fromUnixMs, untilUnixMs int64, lasting bool) model.Event {
 	l := model.Event{At: Time(fromUnixMs), Kind: "outage", Core: nameOf(t, o.Core), LengthMs: uint32(untilUnixMs - fromUnixMs), Lasting: lasting}

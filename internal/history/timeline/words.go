@@ -23,7 +23,8 @@ const sameRefusalMs = 2000
 // Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
 // servedBy is its core at the span's end, if that is known.
 func Lines(t *federation.Topology, events []event.Event, within event.Span, servedBy session.CoreID) []model.Event {
-	lines := append(outageLines(t, events, within, servedBy), edgeOutageLines(t, events, within)...)
+	ofEdge := edgeOutageLines(t, events, within)
+	lines := outageLines(t, events, within, servedBy)
 	events = withoutKnownStays(events)
 	var refused, emergency event.Event
 	for i := range events {
@@ -41,10 +42,11 @@ func Lines(t *federation.Topology, events []event.Event, within event.Span, serv
 		}
 	}
 	for _, d := range Drops(events) {
-		if within.Has(d.UnixMs) {
+		if within.Has(d.UnixMs) && !d.addTo(ofEdge) {
 			lines = append(lines, d.Line(t))
 		}
 	}
+	lines = append(lines, ofEdge...)
 	slices.SortStableFunc(lines, func(a, b model.Event) int { return a.At.Compare(b.At) })
 	slices.Reverse(lines)
 	return lines
@@ -118,7 +120,12 @@ func (d *Drop) Line(t *federation.Topology) model.Event {
 	if d.Cause == Unheard && d.Symptom == symptomFarEndSilent {
 		why = "the other phone sent nothing while this one talked"
 	}
+	if d.Symptom == symptomGNBLost {
+		why = "its gNB was down, or cut off from its edge"
+	}
 	switch {
+	case d.Unwitnessed:
+		l.Kind, l.Text = "outage", "Nobody saw what became of a call: "+why
 	case d.Cause == Muted:
 		l.Kind, l.Text = "pause", fmt.Sprintf("Call paused for %s: %s", length, why)
 	case d.Lasting:

@@ -27,7 +27,7 @@ const (
 	SymptomNoRoom      // some hop was overloaded, and the call was held back
 	SymptomSurrendered // its core had given the session up
 	SymptomMuted       // its user gave it no voice
-	SymptomUESilent    // likewise at an edge, where the gNB's radio may have lost it
+	SymptomUESilent    // likewise at an edge, where the gNB's radio may have lost it. With a Target, the edge has lost the gNB.
 
 	// A gateway sees these.
 

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	historic "baton/internal/history/event"
 	"baton/internal/history/timeline"
 	"baton/internal/model/session"
@@ -19,7 +21,7 @@ import (
 // rtpFlow returns one way of a new call.
 func (s scene) rtpFlow() flow {
 	f := voiceFlow
-	f.rtp = &rtpSource{ssrc: uint32(len(s.packets)) + 1}
+	f.rtp = &rtpSource{ssrc: uint32(s.now / ms)}
 	return f
 }
 
@@ -195,4 +197,47 @@ func TestLostVoiceIsNoLossOfData(t *testing.T) {
 		s.require(len(s.linesOf(a, "drop")) == 1, "it has %+v", s.linesOf(a, "drop"))
 		s.requireNoLine("loss", a)
 	})
+}
+
+// Bug 3062. Its core cannot tell a call that was hung up from one whose user has paused.
+func TestACallThatEndsJustBeforeItsEdgeDiesIsNoDrop(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, withEdgesAndHistory(), func(s scene) {
+		a, b := s.registered(planeA), s.registered(planeA)
+		call := s.converse(a, b, voiceFlow)
+		s.run(3 * second)
+		call.over = true
+		s.run(100 * ms)
+		edgeBlows["restarts"](s, s.edges[1], 2*second)
+		s.run(5 * second)
+		s.requireNoLine("drop", a, b)
+		outages := s.linesOf(a, "outage")
+		s.require(len(outages) == 1 && namesACall(outages[0]), "it has %+v", outages)
+	})
+}
+
+// Bug 4284.
+func TestAHistoryBlamesALostGNB(t *testing.T) {
+	for _, noticedAfter := range []time.Duration{0, 3 * second} {
+		t.Run(noticedAfter.String(), func(t *testing.T) {
+			t.Parallel()
+			l := withEdgesAndHistory()
+			l.troubledGNBs = true
+			playSeed(t, 1, l, func(s scene) {
+				a := s.registered(planeA)
+				call := s.converse(a, nil, voiceFlow)
+				s.run(3 * second)
+				site := s.edges[1].site
+				for _, lost := range site.towers {
+					lost.off = true
+					lost.gnb.Reset()
+					s.after(noticedAfter, func() { site.input(site.loop, func(now mono.Time) { site.whole.AssociationDown(now, lost.association) }) })
+				}
+				s.run(7 * second)
+				call.over = true
+				drops := s.linesOf(a, "drop")
+				s.require(len(drops) == 1 && drops[0].Cause == string(timeline.Access) && strings.Contains(drops[0].Text, "its gNB was down"), "it has %+v", drops)
+			})
+		})
+	}
 }
