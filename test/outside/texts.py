@@ -134,9 +134,10 @@ def histories(r):
             calls = [(times, began, ended) for times, began, ended in heard[u] if since < began < until]
             echoes = r.roles[u] == "ims" and u % 2  # so when it hears nothing it sends nothing, as if it had hung up (3188)
             drops = [(h, h["t"], h["t"] + h.get("length_ms", 0) / 1000) for h in of("drop")]
+            unseen = [(h, h["t"], h["t"] + h.get("length_ms", 0) / 1000) for h in of("outage") if "a call" in h["text"] and r.roles[u] != "call"]  # a gateway witnesses any other
             for a, b in ((a, b) for times, began, ended in calls for a, b in silences(times, began, ended, MUST_LIST) if b < ended and not echoes):
                 both_torn = r.roles[u] != "call" and all(r.did(v, ["torn"], a - 3, b) for v in (u, u ^ 1))  # the limits say so
-                yield "it has each drop of over half a second", any(a - 1.5 < t < b and a < end + SLACK for _, t, end in drops) or in_gap(a) or both_torn, r.say(u, a, b)
+                yield "it has each drop of over half a second", any(a - 1.5 < t < b and a < end + SLACK for _, t, end in drops + unseen) or in_gap(a) or both_torn, r.say(u, a, b)
             # A call that cannot begin may be dated from the end of the one before it. One that is hung up may have been dropped first.
             quiet = [(-FOREVER if a == began else a, a, b) for times, began, ended in calls for a, b in silences([began, *times], began, min(ended, until), MAY_LIST)]
             for h, t, end in drops:

@@ -127,6 +127,9 @@ func (s scene) misreported(call [2]*subscriber, since time.Duration) (wrong []st
 			continue
 		}
 		for _, l := range timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0) {
+			if namesACall(l) {
+				listed = append(listed, periodOf(l))
+			}
 			if l.Kind != "drop" && l.Kind != "pause" {
 				continue
 			}
@@ -139,11 +142,14 @@ func (s scene) misreported(call [2]*subscriber, since time.Duration) (wrong []st
 	}
 	for _, silence := range silences {
 		if silence.to-silence.from > 500*ms && !slices.ContainsFunc(listed, silence.overlaps) {
-			wrong = append(wrong, fmt.Sprintf("\nWRONG missing: the call of %v was silent in %v, and its histories have %v", call[0].sim.IMSI, silence, listed))
+			wrong = append(wrong, fmt.Sprintf("\nWRONG missing: the call of %v was silent in %v, and its histories have %v%s", call[0].sim.IMSI, silence, listed, s.testimony(call[0])))
 		}
 	}
 	return wrong
 }
+
+// namesACall reports whether a line says that a call was left with no witness.
+func namesACall(l model.Event) bool { return l.Kind == "outage" && strings.Contains(l.Text, "a call") }
 
 func periodOf(l model.Event) period {
 	from := time.Duration(l.At.UnixMilli()-startUnixMs) * ms

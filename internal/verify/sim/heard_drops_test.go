@@ -149,8 +149,8 @@ func (s scene) dialOn(l *line, all period) {
 	for _, call := range l.calls {
 		s.after(call.from-s.now, func() {
 			talk := &talk{}
-			if s.stream(talk, l.ends[0], l.ends[1], voiceFlow); !l.oneWay {
-				s.stream(talk, l.ends[1], l.ends[0], voiceFlow)
+			if s.stream(talk, l.ends[0], l.ends[1], s.rtpFlow()); !l.oneWay {
+				s.stream(talk, l.ends[1], l.ends[0], s.rtpFlow())
 			}
 			s.after(call.to-s.now, func() { talk.over = true })
 		})
@@ -238,9 +238,12 @@ func (s scene) wrongDrops(l *line) (untrue, missing string) {
 		var listed []period
 		for _, d := range s.dropsOf(a) {
 			p := periodOf(d.Line(s.topology))
-			justHungUp := d.Cause == timeline.EdgeDown && (p.from-l.calls[0].to).Abs() < dropLimit // as the limits say
+			if d.Unwitnessed {
+				listed = append(listed, p) // it names the gap, and claims no drop
+				continue
+			}
 			beginsIn := func(q silence) bool { return q.overlaps(p) && (q.from-dropLimit < p.from || !q.underWay) }
-			if listed = append(listed, p); d.Cause == timeline.Muted || !slices.ContainsFunc(silences, beginsIn) && !justHungUp {
+			if listed = append(listed, p); d.Cause == timeline.Muted || !slices.ContainsFunc(silences, beginsIn) {
 				untrue += say("false "+string(d.Cause), p)
 			}
 		}

@@ -71,8 +71,10 @@ func TestHistoriesBlameALostEdgeForJustWhatItCost(t *testing.T) {
 					s.require(kind == "drop" || lines[0].Lasting == (c.length > watched) && (lines[0].Lasting || over > -100*ms && over < second), "%v has %+v", a.handset, lines)
 				}
 				for _, a := range slices.Concat(callers, others, []*subscriber{browser}) {
-					require(a, "drop", slices.Contains(callers, a) && c.length > 300*ms)
+					unwitnessed := slices.Contains(callers[1:], a) && c.length > watched // both its ends are behind an edge that never returns
+					require(a, "drop", slices.Contains(callers, a) && c.length > 300*ms && !unwitnessed)
 					require(a, "outage", !slices.Contains(others, a) && c.length > second)
+					s.require(slices.ContainsFunc(s.linesOf(a, "outage"), namesACall) == unwitnessed, "%v has %+v", a.handset, s.linesOf(a, "outage"))
 				}
 				for _, t := range talks {
 					t.over = true
