@@ -231,7 +231,9 @@ func TestAHistoryBlamesALostGNB(t *testing.T) {
 				for _, lost := range site.towers {
 					lost.off = true
 					lost.gnb.Reset()
-					s.after(noticedAfter, func() { site.input(site.loop, func(now mono.Time) { site.whole.AssociationDown(now, lost.association) }) })
+					s.after(noticedAfter, func() {
+						site.input(site.loop, func(now mono.Time) { site.whole.AssociationDown(now, lost.association) })
+					})
 				}
 				s.run(7 * second)
 				call.over = true
