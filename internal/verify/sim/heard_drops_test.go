@@ -66,13 +66,13 @@ func blowsOfTheRest() []blow {
 }
 
 // Bugs 2761, 2872 and 3181 to 3186. Up to three faults strike at about the time when calls are handed over.
-// No drop may be false. One run in 30 still misses some (3188), where it was every other.
+// No drop may be false, and no session lost. One run in 17 misses a drop in which a UE changes edge (3188). Any other miss fails.
 func TestAHistoryHasADropJustIfItsCallHeardOne(t *testing.T) {
 	t.Parallel()
 	seeds := max(16, *takes)
 	var missing atomic.Uint64
 	t.Cleanup(func() {
-		if missing.Load() > seeds/4 {
+		if missing.Load() > 2+seeds/8 {
 			t.Errorf("%d runs of %d miss a drop", missing.Load(), seeds)
 		}
 	})
@@ -99,11 +99,9 @@ type line struct {
 	ends   [2]*subscriber
 	calls  []period
 	oneWay bool // its far end sends nothing
-	// unwitnessed says that the limits let its histories miss a drop.
-	unwitnessed bool
 }
 
-// strikeCalls fails for a false drop, and returns those that are missing.
+// strikeCalls fails for a wrong history, but returns the drops that are missing by bug 3188.
 func (s scene) strikeCalls() (missed error) {
 	var lines []*line
 	var moving []*subscriber
@@ -159,7 +157,7 @@ func (s scene) dialOn(l *line, all period) {
 
 // planBlows returns their story, which is written as they strike.
 func (s scene) planBlows(lines []*line) *strings.Builder {
-	story, struck := &strings.Builder{}, map[*edgeNode][]string{}
+	story := &strings.Builder{}
 	for _, blows := range [][]blow{blowsOfMembers, blowsOfTheRest()} {
 		if s.chance(0.2) {
 			continue
@@ -169,18 +167,9 @@ func (s scene) planBlows(lines []*line) *strings.Builder {
 			fmt.Fprintf(story, "\nAt %.3f, at %v, for %v, %s.", s.now.Seconds(), e.core, length, b.name)
 			b.strike(s, e, length)
 		})
-		for _, a := range s.subscribers { // see bug 3187
-			a.mayLoseSession = a.mayLoseSession || b.name == "its edge dies"
-		}
-		if struck[e] = append(struck[e], b.name); struck[e][0] == "its edge dies" && len(struck[e]) > 1 && strings.HasPrefix(b.name, "its ") {
-			for _, l := range lines { // an edge has lost its memory, and its core may have had no leader or not heard it
-				l.unwitnessed = true
-			}
-		}
 	}
 	if l := oneOf(s.world, lines...); s.chance(0.3) {
 		a, length, to := l.ends[0], oneOf(s.world, 700*ms, 2*second, 4*second), oneOf(s.world, planeA, planeB)
-		l.unwitnessed = l.unwitnessed || l.oneWay // that is like a call that is hung up
 		s.after(s.between(2*second, 5*second), func() {
 			fmt.Fprintf(story, "\nAt %.3f, for %v, %v has no cover, and then that of %v.", s.now.Seconds(), length, a.sim.IMSI, to)
 			s.setCover(a)
@@ -221,6 +210,7 @@ func (s scene) unheard(from, to *subscriber, call period) (found []silence) {
 }
 
 // wrongDrops holds the history of each end of a line, by itself, against the silences of both ways.
+// missing has only the drops that bug 3188 explains.
 func (s scene) wrongDrops(l *line) (untrue, missing string) {
 	var silences []silence
 	for _, call := range l.calls {
@@ -233,7 +223,7 @@ func (s scene) wrongDrops(l *line) (untrue, missing string) {
 			continue
 		}
 		say := func(what string, p period) string {
-			return fmt.Sprintf("\nWRONG %s: %v in %v. It was silent in %v.%s", what, a.sim.IMSI, p, silences, s.testimony(a))
+			return fmt.Sprintf("\nWRONG %s: %v in %v. Its call (one way: %v, to a UE: %v) was silent in %v.%s", what, a.sim.IMSI, p, l.oneWay, l.ends[1] != nil, silences, s.testimony(a))
 		}
 		var listed []period
 		for _, d := range s.dropsOf(a) {
@@ -248,13 +238,27 @@ func (s scene) wrongDrops(l *line) (untrue, missing string) {
 			}
 		}
 		for _, q := range silences {
-			if q.underWay && q.to-q.from > mustList && !l.unwitnessed && !slices.ContainsFunc(listed, q.overlaps) {
+			switch {
+			case !q.underWay || q.to-q.from <= mustList || slices.ContainsFunc(listed, q.overlaps):
+			case s.changesEdge(l, q.period):
 				missing += say("missing", q.period)
-				break
+			default:
+				untrue += say("missing, though no UE changed edge", q.period)
 			}
 		}
 	}
 	return untrue, missing
+}
+
+// changesEdge reports whether a silence ends, or goes on, at another edge than saw it begin, or at one that has lost its memory since.
+// Its core takes the session under a new epoch either way, and the home hears of that up to a second later.
+func (s scene) changesEdge(l *line, silence period) bool {
+	return slices.ContainsFunc(l.ends[:], func(a *subscriber) bool {
+		return a != nil && slices.ContainsFunc(s.eventsOf(a), func(e historic.Event) bool {
+			at := time.Duration(e.UnixMs-startUnixMs) * ms
+			return (e.Kind == historic.Moved || e.Kind == historic.Stayed) && silence.from < at && at < silence.to+second
+		})
+	})
 }
 
 // testimony lists the silences and moves from which a subscriber's history is made.
@@ -271,7 +275,7 @@ func (s scene) testimony(a *subscriber) (text string) {
 	return text
 }
 
-// strikeOneCall has two UEs of one edge talk through a script. It fails for a false drop, and returns those that are missing.
+// strikeOneCall has two UEs of one edge talk through a script. It judges as strikeCalls does.
 func strikeOneCall(t *testing.T, script func(s scene, a *subscriber)) (missed error) {
 	l := withWholeEdges()
 	l.edges, l.lease, l.history = l.edges[:3], time.Minute, &chronicle{}
