@@ -62,4 +62,4 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 
 A keeper now passes a copy before any challenge. If that rescue got no further, the asker kept the copy for ten minutes. At the UE's next rescue the home refused it, and the keeper's current copy, which has the same name, counted as tried.
 
-A new fetch now begins by dropping what was passed for earlier ones. To refuse by epoch would also have cured it, but could start a rescue from a state that is minutes old. The test is `TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue`.
+A new fetch now begins by dropping what was passed for earlier ones. To refuse by epoch would also have cured it, but could start a rescue from a state that is minutes old. The test is `TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue`. Its outside case has been right in both its forms since.

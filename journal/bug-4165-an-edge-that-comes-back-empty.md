@@ -19,3 +19,5 @@ A keeper also tells an edge that has [begun afresh](bug-4033-a-rebooted-keeper-g
 **Test.** `TestAnEdgeThatComesBackEmptyGetsItsUEsFromTheirKeepers`. `TestAUEThatItsOwnEdgeRescuesSpendsNoCreditTwice` first failed by 15 packets, which the dead edge had delivered and not reported. A new registration at level 6 gives the same figures, and that is the known limit of an edge with no mirror. So the test lets that report go first. `TestACallThatDiesWithItsTargetIsInItsHistory` failed because its UE now keeps its session, and demands each outcome at its own level. One older story demanded that its UE register again, and now demands that it keep its session.
 
 **Runs.** With real processes, an edge with 200 idle UEs lost its memory and its disk. All were reached with their sessions 2.4 s after their gNB had set up.
+
+The real-process test of 4032 failed twice after this fix, since its UEs were rescued and did not register again. Their keeper now loses its memory too.

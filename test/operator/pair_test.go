@@ -227,11 +227,12 @@ func TestAPairThatHasLostItsMemoryPagesItsIdleUEs(t *testing.T) {
 		}
 		return nil
 	})
-	for _, member := range members {
+	all := append([]string{"edge-2.0.0", "edge-2.0.1"}, members[:]...) // or the UEs would be rescued from their keeper's copies
+	for _, member := range all {
 		s.signal(member, syscall.SIGKILL)
 		s.forgetMemory(member)
 	}
-	s.upAgain(members[:]...)
+	s.upAgain(all...)
 	a.await("the association has ended", func() bool { return g.ended != nil })
 	a.connect(g)
 	c.awaitAll("every UE is paged, and registers again", func(u *nr.UE) bool { return u.Registrations > 1 })
