@@ -172,16 +172,12 @@ func (e *Edge) endRound(f *fetch) {
 	// An edge that is only behind may well have the UE. If that were rescued, its edge would go on to deliver its backlog under the old epoch.
 	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.Holder) })
-	mayAnswer := func(edge session.NodeID) bool { return f.namesHolder(edge) || e.proxy.Mesh().ReadsQuestions(edge) }
-	mayBeStalled := func(edge session.NodeID) bool {
-		return (mayAnswer(edge) || !slices.Contains(behind, edge)) && e.mayBeStalled(edge)
-	}
-	f.slow = f.slow || slices.ContainsFunc(behind, mayAnswer)
+	f.slow = f.slow || len(behind) > 0
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
 	f.orphaned = e.isOrphaned(f)
 	awaited := f.coming || heldBehind
 	lives := failed || (!awaited || f.overrules()) && e.startRescue(f) || awaited || f.orphaned && !f.forsaken || f.claimed || f.slow || !e.proxy.CanRegister(e.now) ||
-		slices.ContainsFunc(f.silent, mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
+		slices.ContainsFunc(f.silent, e.mayBeStalled) && !asksForEmergency(unverified(f.message.NAS))
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)

@@ -8,7 +8,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -344,7 +343,7 @@ func (b *Beam) Commit(now mono.Time, i Index, source session.NodeID, last []byte
 		for range now.Sub(p.leftAt) / skippedVoiceLasts { // its source has served on, and no later copy has come
 			p.skipUplink()
 		}
-		p.wallet.leaveSlice(p, source, askedUnder, b.cfg.Topology.AtLevel(level.V6))
+		p.wallet.leaveSlice(p, source, askedUnder)
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now

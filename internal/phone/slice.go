@@ -81,8 +81,8 @@ func (b *Beam) SpentOrOpen(i Index) session.Spend {
 	return session.Spend{CreditVersion: w.profile.CreditVersion, Bytes: w.spentOrOpen()}
 }
 
-// leaveSlice follows a commit with no last state, from a source that had that epoch. Below level 6 no home can speak for it.
-func (w *wallet) leaveSlice(host walletHost, edge session.NodeID, source session.Epoch, mayAsk bool) {
+// leaveSlice follows a commit with no last state, from a source that had that epoch.
+func (w *wallet) leaveSlice(host walletHost, edge session.NodeID, source session.Epoch) {
 	s, now := &w.slice, host.clock()
 	ceiling := s.ceiling.Under(w.profile.CreditVersion)
 	if ceiling <= w.spentOrOpen() {
@@ -90,12 +90,8 @@ func (w *wallet) leaveSlice(host walletHost, edge session.NodeID, source session
 	}
 	s.blindAt, s.source = w.spentOrOpen(), source
 	s.reserved += ceiling - s.blindAt
-	q := silentSource{edge: edge, epoch: source, spent: w.spent(), reserved: ceiling - s.blindAt, since: now, inReach: !mayAsk}
-	if mayAsk {
-		q.askedAt = now
-		w.closeBy(host, now.Add(askBillEvery))
-	}
-	s.silent = append(s.silent, q)
+	s.silent = append(s.silent, silentSource{edge: edge, epoch: source, spent: w.spent(), reserved: ceiling - s.blindAt, since: now, askedAt: now})
+	w.closeBy(host, now.Add(askBillEvery))
 }
 
 // SourceSpent takes the word of a source that has stopped for good. One that has dropped the session has no figure, but hands in its counts.

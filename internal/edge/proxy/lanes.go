@@ -33,7 +33,7 @@ type Router interface {
 // NewLane returns a Proxy that shares this one's mesh, and sends its radio datagrams with out.
 func (p *Proxy) NewLane(lane records.Lane, router Router, cfg mesh.Config, out udp.Sender, deliver Deliver) *Proxy {
 	q := blank(cfg, out, deliver)
-	p.router, q.lane, q.mesh = router, lane, Link{q, p.mesh.mesh, p.mesh.mutex, p.mesh.laned}
+	p.router, q.lane, q.mesh = router, lane, Link{q, p.mesh.mesh, p.mesh.mutex}
 	return q
 }
 
@@ -61,9 +61,6 @@ func (p *Proxy) route(a Arrival) bool {
 		if lane == 0 {
 			p.figures[malformed]++
 		} else {
-			if !p.mesh.ReadsQuestions(a.from) {
-				p.mesh.laned[a.from] = true
-			}
 			p.router.Route(lane, Arrival{a.from, rest, a.isFrame})
 		}
 		return true

@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/records"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )
@@ -18,8 +17,6 @@ type Link struct {
 	p     *Proxy
 	mesh  *mesh.Mesh
 	mutex *sync.Mutex
-	// laned has the edges from which a lane has been sent anything. Only the front changes it.
-	laned map[session.NodeID]bool
 }
 
 // appendHead appends what precedes the bytes for a node, which is one byte at most.
@@ -36,11 +33,6 @@ func laneIn(b []byte) (records.Lane, []byte) {
 		return 0, b
 	}
 	return records.Lane(b[0] - formatLane), b[1:]
-}
-
-// ReadsQuestions reports whether another edge is known to read what this one says. One of release 0.7.0 has no lanes, and does not.
-func (l Link) ReadsQuestions(edge session.NodeID) bool {
-	return l.laned[edge] || l.p.topology.AtLevel(level.V6)
 }
 
 // sendCopy sends another edge the bytes of an envelope and a body, and returns the copy of that body, which must not be changed.

@@ -173,7 +173,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.mesh, p.own = Link{p, m, new(sync.Mutex), map[session.NodeID]bool{}}, m
+	p.mesh, p.own = Link{p, m, new(sync.Mutex)}, m
 	m.SetReady(true)
 	return p, nil
 }
