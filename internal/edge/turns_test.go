@@ -126,6 +126,7 @@ func TestAWaitingCallIsNotSentToACoreThatHasFailed(t *testing.T) {
 }
 
 // The two directions' frames are at every distance from each other, and the gNB asks at every point between them.
+// A call may lose one frame's turn, and the tenth of a millisecond by which its new way can be longer.
 func TestACommandGoesAtTheBestMomentBetweenTwoFrames(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	r.forwardData()
@@ -145,5 +146,5 @@ func TestACommandGoesAtTheBestMomentBetweenTwoFrames(t *testing.T) {
 		r.handOver(p, r.b1)
 		worst, over = max(worst, r.longestGap(p.up), r.longestGap(p.down)), true
 	}
-	r.require(worst <= 41*ms, "a call is silent for %v", worst)
+	r.require(worst <= 40*ms+ms/10, "a call is silent for %v", worst)
 }
