@@ -177,15 +177,14 @@ func TestRevocation(t *testing.T) {
 			a.packets(history.Up, 5100, 6030, 388)
 			return figuresWanted{violations: 1, "prepaid.overspent_bytes": 88}
 		},
-		"a node's death excuses 100 ms beyond a balance, and another core's nothing": func(s *tale) figuresWanted {
-			s.kill(5500, 7000, plane1, 0)
-			s.kill(5500, 7000, plane2, 0)
-			for _, over := range []uint64{188, 189} {
+		"a gateway's death excuses 100 ms beyond a balance, if those are never billed": func(s *tale) figuresWanted {
+			s.run.Faults = append(s.run.Faults, history.Fault{Kind: history.KillGateway, From: at(5500), Until: at(7000)})
+			for _, billed := range []uint64{1000, 1001} {
 				a := s.phone()
-				a.talk(false, 0, 1000+over)
+				a.talk(true, 0, billed)
 				a.operate(history.Credit, 5000).Bytes = 1000
 				a.told(5100)
-				a.packets(history.Down, 5100, 6000, 1000+over)
+				a.packets(history.Up, 5100, 6000, 1188)
 			}
 			return figuresWanted{violations: 1}
 		},

@@ -147,7 +147,8 @@ func (l *life) judgeSpending(credit *history.Action) {
 		return
 	}
 	grace := time.Duration(l.nodeDeaths(when)+l.world.gatewayDeaths(when)) * overspentPerDeath
-	if allowed := l.traffic(true, grace) + l.traffic(false, grace); spent-credit.Bytes > allowed {
+	unbilled := beyond(l.delivered(history.Up), l.account.up) + beyond(l.delivered(history.Down), l.account.down) // only those can be spent again
+	if allowed := min(l.traffic(true, grace)+l.traffic(false, grace), unbilled); spent-credit.Bytes > allowed {
 		l.fail(promise, when.Until, "%d bytes were delivered under a balance of %d; its faults allow %d more", spent, credit.Bytes, allowed)
 	}
 }
