@@ -84,7 +84,7 @@
 //   - `identity_and_address`: Each arrival, each hold on an address, each session on a bill, each bad packet. Violation: The session or
 //     address changed, two sessions held one address, the bill names a session that the phone never had, or a bad packet was delivered.
 //   - `atomic_handover`: Each handover. Violation: A released phone was served under its old epoch, or the session was lost, or the
-//     phone went 5 s unserved while its owner was working, within its lease, and covered it.
+//     phone went 5 s unserved while its owner was working, within its lease, and covered it. A standard UE that gets packets is served.
 //   - `usage_exactly_once`: Each acknowledged record; each phone's bytes in each direction. Violation: The record was billed never or
 //     twice, a bill has a record or units that were not submitted, a byte is billed and not delivered, or more are delivered and not
 //     billed than the phone's allowance.
@@ -108,9 +108,10 @@
 // These are all the allowances of bytes:
 //   - Delivered, and not billed: 1 s, each time that a majority of a shard on its path dies, or the phone is switched off. 100 ms of
 //     uplink, each time that a gateway node is killed. 5 ms of a standard UE's downlink, rounded up to a packet, each time that its
-//     edge's active member is killed, lost, paused or cut off. In a local call its partner's uplink may lack the same frame.
+//     edge's active member is killed, lost, paused or cut off. In a local call its partner's uplink may lack the same frame. 4,096 bytes of
+//     downlink, each time that the phone has taken 1 MB of data while none of its own was delivered: a new sender's greeting is free.
 //   - Billed, and not delivered: Nothing.
-//   - Delivered beyond a balance: 100 ms, each time that a node on its path dies.
+//   - Delivered beyond a balance: 100 ms, each time that a node on its path dies, but no more than was never billed.
 //
 // A core is cut off from a home when no paths join a majority of each of its shards to a majority of each of the home's, both ways. A
 // core is not working from when a shard loses its majority until 3 s after its last node is back, nor while the radios of all a shard's

@@ -82,6 +82,28 @@ func (l *life) transferFrom(t tenure) *transfer {
 	return nil
 }
 
+// seenServed returns when packets show that a standard UE had service during a transfer. Its arrival is only an edge's note, which can
+// come late or never. A packet under the epoch that it was released for ends the wait, and any other shows only its own moment.
+func (l *life) seenServed(t *transfer) periods {
+	var seen []period
+	for _, e := range l.events {
+		if !l.standard() || e.Kind != history.Down && e.Kind != history.Served || e.At < t.From {
+			continue
+		}
+		first := e.At
+		if e.Kind == history.Down {
+			first = e.Since
+		}
+		switch {
+		case t.ticket == nil:
+			seen = append(seen, period{first, first + 1}, period{e.At, e.At + 1})
+		case e.Epoch >= t.ticket.NextEpoch:
+			seen = append(seen, period{first, forever})
+		}
+	}
+	return unite(seen)
+}
+
 // judgeHandovers measures interruptions and judges atomic_handover.
 func (l *life) judgeHandovers() {
 	promise := &l.out.Promises.AtomicHandover
@@ -103,7 +125,7 @@ func (l *life) judgeHandovers() {
 		}
 
 		promise.Checked++
-		stuck := l.owned(t.period, func(r *reach) periods { return r.bound }).and(l.entitled).longest()
+		stuck := l.owned(t.period, func(r *reach) periods { return r.bound }).and(l.entitled).and(l.seenServed(t).not()).longest()
 		switch from := l.world.name(t.source()); {
 		case t.ticket != nil && t.arrived != nil && t.arrived.Epoch < t.ticket.NextEpoch:
 			l.fail(promise, t.Until, "%s released it for epoch %d, but it was then served under %d", from, t.ticket.NextEpoch, t.arrived.Epoch)

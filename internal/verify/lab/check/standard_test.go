@@ -194,3 +194,51 @@ func TestOnlyAUEsLastSecondOfCreditMayBeSilent(t *testing.T) {
 		"a native phone":      func(s *tale) figuresWanted { return runsOut(s.phone(), 1000, 9300, 1) },
 	})
 }
+
+// Bug 4096.
+func TestAUEThatGetsPacketsIsServedThoughNoNoteSaysSo(t *testing.T) {
+	gets := func(released bool, later session.Epoch, times []float64, violations float64) func(*tale) figuresWanted {
+		return func(s *tale) figuresWanted {
+			a := s.ue()
+			a.window(0, 10_000, 20_000, plane2)
+			if a.do(history.Left, 12_000); released {
+				a.release(12_005, plane2)
+			}
+			for _, ms := range times {
+				a.do(history.Served, ms).Epoch += later
+			}
+			a.arrive(19_500, plane2)
+			return figuresWanted{"promises.atomic_handover.violations": violations}
+		}
+	}
+	tales(t, map[string]func(*tale) figuresWanted{
+		"at its target":                  gets(true, 1, []float64{12_050}, 0),
+		"there, but late":                gets(true, 1, []float64{17_500}, 1),
+		"only by the core that it left":  gets(true, 0, []float64{14_000, 17_000}, 1),
+		"at a core that has kept it":     gets(false, 0, []float64{14_000, 17_000}, 0),
+		"only what was on its way there": gets(false, 0, []float64{12_010}, 1),
+	})
+}
+
+// Bug 4096.
+func TestOnlyAPhoneThatHasPaidForItsUnansweredBytesIsGreetedFree(t *testing.T) {
+	download := func(bytes, unbilled uint64, answers bool, violations float64) func(*tale) figuresWanted {
+		return func(s *tale) figuresWanted {
+			a := s.phone()
+			a.sent(false, bytes)
+			a.packets(history.Down, 0, 4000, bytes/2)
+			if answers {
+				a.packets(history.Up, 4500, 4500, 100)
+			}
+			a.packets(history.Down, 5000, 9000, bytes/2)
+			a.bill(session.Usage{Kind: session.UsageMetered, DownlinkBytes: bytes - unbilled})
+			return figuresWanted{"promises.usage_exactly_once.violations": violations}
+		}
+	}
+	tales(t, map[string]func(*tale) figuresWanted{
+		"a greeting":            download(1_004_096, 4096, false, 0),
+		"a byte more":           download(1_004_096, 4097, false, 1),
+		"below the limit":       download(900_000, 4096, false, 1),
+		"from a sender it knew": download(1_004_096, 4096, true, 1),
+	})
+}

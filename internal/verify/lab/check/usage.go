@@ -134,6 +134,7 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		}
 		allowed = l.traffic(uplink, lost)
 		if !uplink {
+			allowed += l.greetings() * greetingBytes
 			allowed += l.takeovers() * l.wholePackets(false, unbilledPerTakeover)
 		} else if p := l.partner; p != nil { // only the receiver counts a frame, so it is missing from both bills or neither
 			allowed += min(p.takeovers()*history.VoiceBytes, beyond(p.delivered(history.Down), p.account.down))
@@ -142,6 +143,27 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but %d were delivered; its faults allow a difference of %d", metered, direction, delivered, allowed)
 	}
+}
+
+// Once a phone has paid for unansweredBytes from senders that it has not answered, greetingBytes from a new one are free.
+const unansweredBytes, greetingBytes = 1_000_000, 4096
+
+// greetings counts the times that the phone took so much data without any of its own being delivered.
+func (l *life) greetings() (count uint64) {
+	var unanswered uint64
+	for _, e := range l.events {
+		switch {
+		case e.Kind == history.Up && e.DataBytes > 0:
+			unanswered = 0
+		case e.Kind == history.Down:
+			const limit = unansweredBytes - session.MTU // the packet that would pass it is not paid for
+			if unanswered < limit && unanswered+e.DataBytes >= limit {
+				count++
+			}
+			unanswered += e.DataBytes
+		}
+	}
+	return count
 }
 
 // countLostData counts the lost packets that the phone was entitled to for as long as one may be under way.
