@@ -71,7 +71,7 @@ type Promises struct {
 type Promise struct {
 	Checked    uint64   `json:"checked"`
 	Violations uint64   `json:"violations"`
-	Late       uint64   `json:"late,omitempty"`     // those of them that are only a deadline missed
+	Late       uint64   `json:"late"`               // those of them that are only a deadline missed
 	Examples   []string `json:"examples,omitempty"` // the first few violations
 }
 
