@@ -236,8 +236,9 @@ func (m *Member) Receive(now mono.Time, d udp.Datagram) {
 
 // advance counts little of a time in which this process has not run: the other may have been stopped with it.
 func (m *Member) advance(now mono.Time) {
-	ran := min(now.Sub(m.now), beatEvery+beatEvery/2)
-	if now.Sub(m.now) > beatEvery+activePatience {
+	passed := now.Sub(m.now)
+	ran := min(passed, beatEvery+beatEvery/2)
+	if passed > beatEvery+activePatience {
 		copy(m.machine.stalls[:], m.machine.stalls[1:])
 		m.machine.stalls[stallsKept-1] = now
 	}
@@ -245,8 +246,8 @@ func (m *Member) advance(now mono.Time) {
 	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
 		m.stuck += ran
 	}
-	if m.hasLeave() {
-		m.awaited += ran
+	if m.hasLeave() { // which a long stall ends
+		m.awaited += passed
 	}
 }
 

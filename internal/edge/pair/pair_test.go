@@ -163,6 +163,7 @@ func TestAnEmptyMemberBeginsOnlyOnceTheOtherIsSurelyAway(t *testing.T) {
 	active, mirror := y.awaitPair(ms)
 	active.Die(time.Hour)
 	mirror.Die(ms)
+	mirror.Rob(0.5, func() bool { return !mirror.Role().Serves() })
 	if y.run(pair.GiveUpAfter + 200*ms); mirror.Role() != pair.Alone || len(y.lineages) != 2 {
 		t.Errorf("the one that is left is %v", mirror.Role())
 	}
