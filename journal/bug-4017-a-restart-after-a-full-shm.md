@@ -7,3 +7,5 @@
 **Fix.** One test, `outlivesProcess`, now decides both. Such an edge saves its counts, and shuts its associations down in order. It costs nothing otherwise.
 
 **Test.** `TestAnEdgeThatHasOutgrownItsSharedMemorySavesItsCountsAsItRestarts`.
+
+**Runs.** Its outside case was right in all four runs.

@@ -15,3 +15,5 @@ A member with no carrier does not begin for a silent partner at all. One whose w
 **Cost.** If the only member with records is dead, the other begins 13 s later than it did.
 
 **Tests.** `TestAMemberWithNoRecordsWaitsForOneThatHasStalled`, `spec/beginnings.pml`, and [the seeded comparison](a-pair-against-one-member.md). Two older tests waited for a beginning after 2 s, and now wait for 15.
+
+**Runs.** Its outside case was right in all four runs.

@@ -9,3 +9,5 @@
 **Cost.** At most four lists a second go to the mirror: 0.8 MB/s while 25,000 UEs come and go, and nothing at rest. The mirror's list is up to 350 ms older than the active member's, or as old as its last time as a mirror. UEs that it lacks are left to [their keepers](bug-4165-an-edge-that-comes-back-empty.md).
 
 **Tests.** `TestAPairThatHasLostItsMemoryPagesItsIdleUEs` and `TestAMirrorKeepsOnlyAWholeListOfNames`.
+
+**Runs.** Both of its outside cases were right in all four runs.

@@ -13,3 +13,5 @@ An incarnation in the file, as nodes have, would have said no more than the addr
 **Not done.** The tester read that a moved gateway may do the like. That was not tried.
 
 **Tests.** `TestAProcessThatTheFileHasLeftBehindIsToldSoWhereItIs` and `spec/beginnings.pml`.
+
+**Runs.** Its outside case was right four times. Twice, on crowded processors, it could not be set up. In the run that was read, the empty member had not begun within 20 s: it counted only the time in which it had run. It now counts all the time for which its witnesses answer.

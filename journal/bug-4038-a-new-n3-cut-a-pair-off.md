@@ -9,3 +9,5 @@
 **Cost.** The old IP address stays in use until the operator sets `address`, and installs new bundles.
 
 **Test.** `TestAPairOnTwoMachinesStaysWhereItsCoreLooksForIt`.
+
+**Runs.** Its outside case was right in all four runs.

@@ -9,3 +9,5 @@
 **Fix.** A member that is leaving says that it hears no witness, so no release pairs with it. It costs nothing.
 
 **Tests.** `TestAMirrorThatIsStoppedJustAfterItsWitnessesHaveGoneStopsNoEdge` and `TestAPairsMirrorMayBeRestartedFirstInFrontOfAnotherCore`.
+
+**Runs.** Its outside case was right in all four runs.
