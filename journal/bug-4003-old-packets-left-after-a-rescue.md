@@ -18,6 +18,8 @@
 
 **A fault of the first version (4107).** The mirror was told that an expired turn had left, and had the write-off only a turn later. A starved member is often deposed in between, and its successor then billed those packets. A run on crowded processors billed 775 bytes too many, which fits, though it kept no trace. That word now waits until the mirror has the write-off. `TestAPacketThatHasExpiredIsNotBilledThoughItsMemberIsLost` shows it. The same reading found that a successor forgot which UE a closed forwarding tunnel had belonged to. A packet for such a tunnel now takes off what is unproven of every connection that its gNB has just lost.
 
+**Packets that had waited in the socket (4110).** A starved run of `edge-deaths` still broke `single_owner` 7 times and `stale_rejected` 10, by up to 41 ms. The UE that was read had lost its cover, and was rescued while its edge was paused for 1.2 s. That edge then read what had come in the last second, and sent it to the old gNB. An age would have to be near zero, since the rescue can end just before the stall does. So after a stall of 800 ms all downlink that has waited is dropped, unread and unbilled. `TestAnEdgeThatHasStalledForASecondDropsTheDownlinkThatHasWaited` shows it.
+
 **What is left.** A member can be paused between its last look and its system call, and N3 has no fence. That piece then reaches a gNB which the UE has left. The UE does not hear it. An expired packet stays billed if its gNB answers no Echo, or an edge with no mirror is killed before its next turn is saved.
 
 **Tests.** `TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired`, `TestPacketsThatHaveExpiredComeOffEveryBill` and `TestDataThatReachesTheOldGNBLateIsNeitherHeardNorBilled`.

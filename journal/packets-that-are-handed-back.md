@@ -18,7 +18,7 @@ All but the last were only reasoned. `spec/handbacks.pml` is the model. The pack
 **Cost.**
 
 - A late packet can follow newer ones, where the target gNB used to put it first for up to its own timer.
-- One that comes after the UE's credit has gone is dropped, and its bytes stay in the balance.
+- An unbilled one that comes after the UE's credit has gone is dropped, and its bytes stay in the balance.
 - An unbilled one that waits at the target for its UE is lost in a takeover there.
 - Each packet of downlink writes one more word of its connection, and each that comes back unproven costs its source a checkpoint.
 - Level 7 has a new kind of body between edges, a second channel and two kinds of record.
@@ -40,3 +40,9 @@ A starved run of `standard-staging` found a fault of the first version: one phon
 | Have the successor send the unsent turn again | It cannot know whether the first piece has left, so the UE would hear that twice. |
 | Take the bytes off the count, as for any unsent packet | The home has the higher reading, and a core never lowers a spend. |
 | Leave as many later bytes uncounted | It needs a debt in the session's state, at every edge and in the path of each packet, and there may be no later bytes. |
+
+## A buffer that was still crossing (4109)
+
+A model tester of this change found that it had deleted too much. The two waits had also guarded the packets that stay billed. Across 10 Mbit/s, 20 prepaid UEs paid for 10 MB that came after their sessions had ended, and an inactive UE was released ahead of its buffer. The target also dropped a buffer whose UE had gone on to another edge, or that outlasted its restart, and numbered packets after an Xn handover.
+
+Both waits are back, and need no state but the forwarding tunnels whose end markers have yet to come, which are in the connection's record. The marker follows the buffer in its channel. A target remembers a handover, and passes on for a UE that has left, while its source's buffers are still arriving. A numbered packet whose tunnel is gone takes the ordinary one. `TestABufferThatIsStillCrossingReachesItsUE` shows the four.

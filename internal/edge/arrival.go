@@ -9,6 +9,7 @@ import (
 type arrival struct {
 	conn    *connection // nil if the UE is idle
 	crossed []byte      // see crossedNote
+	direct  bool        // no forwarded packet passes an edge
 }
 
 // target returns the connection that a UE is being handed over to, or failing that the one it is on. It may return nil.
@@ -61,7 +62,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 	}
 	c := e.newConnection(g, u)
 	c.secured = true
-	u.arrival = &arrival{conn: c}
+	u.arrival = &arrival{conn: c, direct: request.direct}
 	e.hurryFor(u)
 	e.awaitArrival(u)
 	e.send(c, &n2.HandoverRequest{
@@ -94,6 +95,9 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 		if f := e.takeForwarding(c, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
 			ready.forwarding = append(ready.forwarding, n2.SessionForwarding{ID: found[n].ID, Forwarding: f})
 		}
+	}
+	if u.arrival.direct {
+		c.forwards = nil
 	}
 	if u.departure != nil {
 		e.commandInTurn(u, ready)
@@ -151,6 +155,7 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	c, crossed := u.arrival.conn, u.arrival.crossed
 	u.arrival = nil
 	e.stop(&c.timer)
+	c.arrivedAt = e.now
 	u.security.hopped()
 	local := u.departure != nil
 	if local {

@@ -132,7 +132,9 @@ func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Durat
 }
 
 func (e *Edge) fromCore(now mono.Time, d udp.Datagram, patience time.Duration) (shed uint64) {
-	if e.isLate(d.Waited, patience) {
+	if now.Add(-d.Waited) < e.leavers.wokeAt {
+		shed = e.proxy.ReceiveStale(now, d, sparesNone)
+	} else if e.isLate(d.Waited, patience) {
 		e.now, e.shedding.waited, e.shedding.patience = now, d.Waited, patience
 		shed = e.proxy.ReceiveStale(now, d, e.sparesDownlink)
 	} else {

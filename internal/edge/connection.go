@@ -47,12 +47,14 @@ type connection struct {
 
 	refusals refusals
 
-	fetch      *fetch      // until another edge has said whose it is
-	applicant  *applicant  // while its first message is in the entrance
-	released   bool        // its gNB has been told to end it
-	handedOver bool        // its UE has reached a handover's target
-	relay      *relay      // at a handover's source, if forwarded packets go through the edge
-	forwards   []n2.Tunnel // at its target, where those go
+	fetch       *fetch      // until another edge has said whose it is
+	applicant   *applicant  // while its first message is in the entrance
+	released    bool        // its gNB has been told to end it
+	handedOver  bool        // its UE has reached a handover's target
+	relay       *relay      // at a handover's source, if forwarded packets go through the edge
+	forwards    []n2.Tunnel // at its target, where those go, until their end markers
+	arrivedAt   mono.Time   // its UE there, or zero
+	forwardedBy timer       // see awaitForwarded
 
 	touched bool // its record may have changed
 	closed  bool
@@ -125,6 +127,8 @@ func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
 	case cause != n2.UserInactivity || u == nil || u.conn != c:
 		e.release(c, cause)
 	case c.inactive:
+	case e.mayBeForwardedMore(c): // its other downlink goes on meanwhile
+		e.after(&c.releaseAt, lastPacketWait, func() { e.releaseRequested(c, cause) })
 	case e.isTalking(u) || e.smsf.isAnswering(u) || u.hasPhone && e.proxy.HasUnproven(u.phone):
 		e.releaseIfQuiet(c)
 		e.steer(u)
@@ -185,6 +189,7 @@ func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
+	e.stop(&c.forwardedBy)
 	e.stop(&c.repeatAt)
 	e.stop(&c.releaseAt)
 	e.unkeepConn(c)

@@ -154,11 +154,12 @@ func TestAUEKeepsTheCreditOfAForwardedFrameThatComesAfterTheRestIsSpent(t *testi
 			for address := p.Address; p.down.sent < 30; r.wait(20 * ms) {
 				r.sendDown(p, address, true)
 			}
-			r.Await(c.late+second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
-			r.wait(c.late)
+			r.wait(c.late + 500*ms)
+			r.require(len(p.down.heard) == 19 && p.Address.IsValid(), "it has heard %d frames, or has lost its session", len(p.down.heard))
+			r.sendDown(p, p.Address, true)
+			r.Await(second, "the UE loses its session", func() bool { return !p.Address.IsValid() })
+			r.require(len(p.down.heard) == 20, "it has heard %d frames", len(p.down.heard))
 			r.requireBilledAsHeard(p)
-			left := r.atHome(p).BalanceBytes
-			r.require(len(p.down.heard) >= 19 && left == int64(20-len(p.down.heard))*88, "it has heard %d frames, and has %d bytes left", len(p.down.heard), left)
 		})
 	}
 }

@@ -34,7 +34,7 @@ type relayed struct {
 	ended       bool
 	voiceApart  bool // the target gNB takes no voice there
 	network     session.Network
-	queued      bool // some of its packets have taken the bulk lane, so its end marker must
+	queued      bool // some of its packets may have taken the bulk lane, so its end marker must
 }
 
 // drainWait is how long a source gNB is left to forward, once its UE has reached the target.
@@ -139,13 +139,14 @@ func (e *Edge) relayForwarded(c *connection, d *udp.Datagram, m gtpu.Message) {
 	case e.topology.AtLevel(level.V7) && !m.Numbered && packet.Valid():
 		h := &phone.HandedBack{Network: t.network, Voice: isVoice, Billed: !e.writeOffPacket(c.gnb, c.phone, packet), Packet: packet}
 		h.From, _ = e.topology.Allocated(packet.Source())
+		t.queued = t.queued || h.Billed
 		e.proxy.HandBack(e.now, c.phone, h, c.relay.isLocal)
 	case isVoice && t.voiceApart:
 		if !e.noteTarget(c, &missedNote{t.network, packet}) {
 			e.writeOffPacket(c.gnb, c.phone, packet)
 		}
 	default:
-		t.queued = e.topology.AtLevel(level.V7) && !c.relay.isLocal && (t.queued || !isVoice)
+		t.queued = t.queued || !isVoice
 		if !e.relayWhole(c, t, d.Data) {
 			e.writeOffPacket(c.gnb, c.phone, packet)
 		}
@@ -163,7 +164,7 @@ func (e *Edge) relayForwarded(c *connection, d *udp.Datagram, m gtpu.Message) {
 // relayWhole passes a datagram on as it is, and reports whether it could.
 func (e *Edge) relayWhole(c *connection, t *relayed, datagram []byte) bool {
 	note := &forwardedNote{teid: t.there, datagram: datagram}
-	if t.queued {
+	if t.queued && !c.relay.isLocal && e.topology.AtLevel(level.V7) {
 		return e.proxy.TellLater(e.now, c.phone, notes.Append(nil, note))
 	}
 	return e.noteTarget(c, note)

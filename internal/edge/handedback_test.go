@@ -220,3 +220,66 @@ func TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled(t *test
 	billed := r.finalBills()[sender.IMSI][0]
 	r.require(billed == uint64(len(p.down.heard))*88, "the sender is billed for %d bytes, of which %d packets were heard", billed, len(p.down.heard))
 }
+
+// crossingBuffer returns a UE that has just reached the other edge, with a buffer that takes about 5 s to follow it.
+func (r *rig) crossingBuffer(terms admin.Subscriber, packets int) *phone {
+	r.inOneLane()
+	r.forwardData()
+	p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
+	r.sendUp(p, false) // or the far end would be a stranger
+	r.wait(50 * ms)
+	flush := r.buffer(p, r.a1, packets)
+	r.thin(r.a, 45*second/time.Duration(packets))
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.Await(second, "the UE has left", func() bool { return p.Handovers > 0 })
+	flush()
+	r.wait(300 * ms)
+	return p
+}
+
+// Bug 4109.
+func TestABufferThatIsStillCrossingReachesItsUE(t *testing.T) {
+	const packets = 9000
+	for name, c := range map[string]struct {
+		terms     admin.Subscriber
+		meanwhile func(*rig, *phone)
+	}{
+		"its credit ends":       {admin.Subscriber{Prepaid: true, BalanceBytes: (packets + 10) * 88}, func(r *rig, p *phone) { r.trickle(p, 200*ms) }},
+		"it is found inactive":  {meanwhile: func(r *rig, p *phone) { r.b1.Release(p.UE) }},
+		"it is handed on again": {meanwhile: func(r *rig, p *phone) { r.handOver(p, r.c1) }},
+		"the target restarts": {meanwhile: func(r *rig, p *phone) {
+			r.wait(3 * second)
+			p.Update(false)
+			r.wait(100 * ms)
+			r.b.takeOver(ms)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRigOfThree(t)
+			p := r.crossingBuffer(c.terms, packets)
+			c.meanwhile(r, p)
+			r.require(len(p.down.heard) < packets, "the link is not thin")
+			r.Await(30*second, "the buffer has come", func() bool { return len(p.down.heard) >= packets })
+			r.requireBilledAsHeard(p)
+			r.require(r.b.count(edge.Pages) == 0, "it has been released ahead of its buffer")
+		})
+	}
+}
+
+// Bug 4110. The edge wakes, and another has rescued the UE meanwhile, which it has yet to hear.
+func TestAnEdgeThatHasStalledForASecondDropsTheDownlinkThatHasWaited(t *testing.T) {
+	for stall, delivered := range map[time.Duration]int{600 * ms: 2, 1100 * ms: 0} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.served(r.a1)
+		r.ping(p)
+		r.wait(second)
+		r.a.stall(stall)
+		r.wait(stall - 300*ms)
+		r.trickle(p, 20*ms)
+		r.wait(second)
+		r.require(len(p.down.heard) == 1+delivered, "after %v it has sent %d packets", stall, len(p.down.heard)-1)
+		r.ping(p)
+		r.requireBilledAsHeard(p)
+	}
+}

@@ -72,6 +72,7 @@ type Lanes struct {
 	room          int           // for openings, in the next Flush
 	holdsRequests bool
 	hearing       hearing
+	readCoreAt    mono.Time // see noteStall
 	idleUntil     mono.Time // see noteIdle
 	inUse         int       // how many lanes had UEs in the last Flush
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 )
 
 // A source learns on N2 that a UE has left, and its target goes on by itself 100 ms after that. An edge that has been paused, or is
@@ -24,9 +25,10 @@ type hearing struct {
 
 // leavers is the UEs that have been told to go to other edges.
 type leavers struct {
-	ues  []*ue // some have left or stayed since
-	tidy int   // how many there were when those were last taken out
-	deaf bool
+	ues    []*ue // some have left or stayed since
+	tidy   int   // how many there were when those were last taken out
+	deaf   bool
+	wokeAt mono.Time // after its last long stall
 	hearing
 }
 
@@ -90,3 +92,22 @@ func (l *lane) mindLeavers(now mono.Time) {
 		l.steerDownlink(u)
 	}
 }
+
+// Any UE may have been rescued from an edge that has been silent for a second, with no word that this one has yet read. So the downlink
+// that has waited through such a stall is dropped, whatever its age. Its calls have dropped already.
+const longStall = UselessAfter * 4 / 5
+
+// noteStall precedes the reading of a batch.
+func (s *Lanes) noteStall(now mono.Time, batch []udp.Datagram) {
+	if len(batch) == 0 {
+		return
+	}
+	if batch[0].Waited >= longStall && now.Sub(s.readCoreAt) >= longStall {
+		for _, l := range s.lanes {
+			l.leavers.wokeAt = now
+		}
+	}
+	s.readCoreAt = now
+}
+
+func sparesNone(int) bool { return false }

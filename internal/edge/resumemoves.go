@@ -154,8 +154,9 @@ const markedAgainWithin = 500 * time.Millisecond
 // resumeForwarding follows the restoring of a connection. An end marker may have been lost, and its target gNB would wait for it.
 func (e *Edge) resumeForwarding(c *connection) {
 	if r := c.relay; r != nil {
-		for _, t := range r.tunnels {
+		for i, t := range r.tunnels {
 			e.tunnels.Put(t.here, c)
+			r.tunnels[i].queued = true
 		}
 	}
 	if e.missedN3 {

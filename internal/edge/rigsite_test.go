@@ -34,6 +34,7 @@ type site struct {
 	behindBy time.Duration // how long they have otherwise waited
 	// Until deafUntil it reads no N2, and until blindUntil no N3.
 	deafUntil, blindUntil mono.Time
+	stalledUntil          mono.Time
 	backlog               []udp.Datagram
 	missedN3              bool // something has come there since it last ran
 	// turnsEvery, if it is set, is how long its calls make each turn.
@@ -137,7 +138,7 @@ func (s *site) start() int {
 // resume starts a successor under the associations that the last process had, so that the gNBs notice nothing.
 func (s *site) resume() int {
 	r := s.r
-	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.shed += s.FromCore(r.Now(), s.batchOf(d), patience) }) })
+	socket, cfg := r.Listen(s.id, s.readCore)
 	var err error
 	s.Edge, err = r.newEdge(cfg, sender{s, socket}, output{s})
 	r.require(err == nil, "%v", err)
@@ -213,6 +214,21 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 		d.Waited = 2 * patience
 	}
 	return []udp.Datagram{d}
+}
+
+// stall has it read nothing of the cores for a while, and then all that has come, with no haste.
+func (s *site) stall(d time.Duration) {
+	s.stalledUntil = s.r.Now().Add(d)
+}
+
+func (s *site) readCore(d udp.Datagram) {
+	r := s.r
+	if d.Waited = s.stalledUntil.Sub(r.Now()); d.Waited > 0 {
+		r.After(d.Waited, func() { s.do(func() { s.FromCore(r.Now(), []udp.Datagram{d}, edge.UselessAfter) }) })
+		return
+	}
+	d.Waited = 0
+	s.do(func() { s.shed += s.FromCore(r.Now(), s.batchOf(d), patience) })
 }
 
 // readN3 takes all that has come while it was blind as one batch.

@@ -214,6 +214,8 @@ func (e *Edge) resume(u *ue) {
 		e.deregistrar.tellEnding(u)
 	case e.isShutOut(u):
 		e.ended(u, session.CauseBarred)
+	case cause != 0 && e.mayBeForwardedMore(u.conn):
+		e.awaitForwarded(u.conn)
 	case cause != 0:
 		e.smf.releaseSession(u, n, 0, cause)
 	case e.activateWaiting(u):

@@ -112,6 +112,7 @@ func (s *Lanes) FromCore(now mono.Time, datagrams []udp.Datagram, patience time.
 	if now >= s.steering.forgetAt {
 		s.steering.forget(now)
 	}
+	s.noteStall(now, datagrams)
 	for i, d := range datagrams {
 		memory.Ahead(i, len(datagrams), 2, 1, func(d, link int) { s.steering.prefetch(datagrams[d].Data, link) })
 		if !s.steerRadio(now, d, patience, func(l *lane) *batch { return &l.fromCore }) {

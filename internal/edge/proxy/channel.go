@@ -66,6 +66,7 @@ type channel struct {
 	unkept          bool // its record is out of date
 
 	taken   uint64    // the number of the last that has been acted on, or zero
+	takenAt mono.Time // when, or zero
 	ackAt   mono.Time // zero unless the other edge has yet to hear that
 	askedAt mono.Time // when it was last asked for those after it, or zero
 }
@@ -216,7 +217,7 @@ func (p *Proxy) takeNumbered(ch *channel, cameAt mono.Time, msg []byte) {
 	case ch.taken-h.number < repeatSpan:
 		p.oweAck(ch)
 	case h.number == ch.taken+1 || h.oldest:
-		ch.taken, ch.askedAt = h.number, 0
+		ch.taken, ch.takenAt, ch.askedAt = h.number, p.now, 0
 		ch.unkept = true
 		p.oweAck(ch)
 		if codec.More() {

@@ -33,6 +33,21 @@ func (p *Proxy) passBack(u *ue, h *phone.HandedBack, body []byte) {
 	p.sendIfRoom(u.target, lane, &downlink{u.move, body})
 }
 
+// takesBuffers reports whether a UE has come from an edge whose gNBs' buffers are still arriving. Its own may be among them.
+func (p *Proxy) takesBuffers(u *ue) bool {
+	if u.arrival == nil {
+		return false
+	}
+	ch := &p.neighbour(u.arrival.source).buffered
+	return ch.taken != 0 && p.now.Sub(max(ch.takenAt, p.startedAt)) < lingerFor
+}
+
+// HearsSource reports whether a UE has come from an edge that may still Tell this one of it, and whether it takesBuffers.
+func (p *Proxy) HearsSource(now mono.Time, id UE) (hears, takesBuffers bool) {
+	u := p.at(now, id)
+	return u != nil && u.arrival != nil, u != nil && p.takesBuffers(u)
+}
+
 func (p observer) Redeliver(i phone.Index, h *phone.HandedBack) bool {
 	u := p.ues[i]
 	if !h.Billed {

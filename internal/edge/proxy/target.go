@@ -41,6 +41,10 @@ type comeback struct {
 // endLinger retires a UE that has departed, and stages it again if it is coming back.
 func (p *Proxy) endLinger(u *ue) {
 	back := u.comeback
+	if back == nil && p.takesBuffers(u) { // it passes those on too
+		p.setDeadline(u, lingerFor)
+		return
+	}
 	p.retire(u)
 	if back != nil {
 		p.prepareAsked(back.from, nil, back.prepare)
@@ -272,7 +276,11 @@ func (p *Proxy) awaitSource(u *ue) {
 
 // tendArrival forgets one that is over.
 func (p *Proxy) tendArrival(u *ue) {
-	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {
+	switch a := u.arrival; {
+	case a == nil || a.endsAt == 0 || p.now < a.endsAt:
+	case p.takesBuffers(u):
+		a.endsAt = p.wake(u, lingerFor)
+	default:
 		u.arrival, u.cameBy = nil, attempt{a.source, a.move}
 	}
 }
