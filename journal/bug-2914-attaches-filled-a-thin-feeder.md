@@ -19,3 +19,5 @@
 **What is left (4224).** A Resume does not wait, since its call is silent until it is answered, and thousands come at once when a core dies. So a flood of those still fills a thin feeder. Only the home can tell a true one.
 
 **Tests.** `TestAFloodOfAttachesAtAThinFeederDropsNoCallAndKeepsNobodyOut`. `TestKnownAFloodOfResumesFillsAThinFeeder` is expected to fail.
+
+**Runs.** Its outside case dropped no call in seven runs of seven. In the last six, its four processors lost under half a second a run to steal.

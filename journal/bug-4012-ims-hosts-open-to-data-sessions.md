@@ -8,4 +8,4 @@
 
 **Cost.** A data session that was meant to reach those hosts now needs `--reach`.
 
-**Test.** `TestTheIMSsHostsAreOpenOnlyToItsSessions`.
+**Test.** `TestTheIMSsHostsAreOpenOnlyToItsSessions`. Its outside case was right three times in a row.

@@ -10,4 +10,4 @@
 
 **Cost.** A Handover Required that meets a setup is still refused, so the gNB must ask again. No format changes.
 
-**Test.** `TestAnEmergencySessionThatMeetsAHandover`.
+**Test.** `TestAnEmergencySessionThatMeetsAHandover`. Its outside case was right three times in a row.

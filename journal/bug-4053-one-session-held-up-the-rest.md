@@ -8,4 +8,4 @@
 
 **Cost.** A release that gives way is not repeated. A UE that has missed it finds out when it next lists its sessions. A modification that a UE never answers still holds up other modifications.
 
-**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`.
+**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`. Its outside case was right three times in a row.

@@ -8,4 +8,4 @@
 
 **Cost.** That packet waits for the rest of the radio's setup.
 
-**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`.
+**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`. Its outside case was right three times in a row.

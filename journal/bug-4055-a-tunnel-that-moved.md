@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`.
+**Test.** `TestOneSessionsProcedureHoldsUpNothingElse`. Its outside case was right three times in a row.

@@ -24,3 +24,5 @@
 **Cost.** The books have a new entry, from level 7. Below it, each new flow still has its checkpoint, within the limit. A UE hears at most 1,792 strangers in 10 s, and in a call no more at all until it changes core. Their packets are dropped unbilled, and `edge_flows_refused` counts them.
 
 **Tests.** `TestManySendersCostAnEdgeABoundedAmountEach`, `TestASuccessorTakesNoPacketTwiceOfAFlowThatOnlyTheBooksHave`, `TestAUEThatThousandsHaveSentToIsReachedByOthers` and `TestAPrepaidUEThatSendsToManyPhonesHasARationOfCheckpoints`. `TestKnownACheckpointGrowsWithThePhonesThatAUEHasSentTo` is expected to fail.
+
+**Runs.** Its outside case was right three times in a row, on a machine that lost much of its time. In the first, the longest silence was 110 ms, and 1,792 of the 5,000 packets arrived.

@@ -8,8 +8,11 @@ import (
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/known"
 	"baton/internal/edge"
 	"baton/internal/edge/n2"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -194,4 +197,22 @@ func TestOneSessionsProcedureHoldsUpNothingElse(t *testing.T) {
 			r.require(p.HasVoiceFlow && r.a1.Heard["PDUSessionResourceSetupRequest"] == 1, "the gNB has heard %v", r.a1.Heard)
 		}},
 	})
+}
+
+// The source may seek no new epoch for a UE that it has lent. The call must come back once the UE has left.
+func TestKnownACallIsSilentIfItsSourceCoreDiesAfterItsCommand(t *testing.T) {
+	r, p, _ := conditionalCall(t, admin.Subscriber{})
+	r.announce(r.a, r.b, 0, second, 20*second)
+	r.wait(2 * second)
+	r.commandEarly(p, r.b1, 3*second)
+	r.After(second, func() { r.cutOff(federationtest.Plane) })
+	r.awaitArrival(p, r.b1)
+	heard := len(p.down.heard)
+	r.wait(second)
+	r.require(len(p.down.heard) >= heard+49, "the call has not come back")
+	var wrong error
+	if gap := r.longestGap(p.down); gap >= 300*ms {
+		wrong = fmt.Errorf("it is silent for %v", gap)
+	}
+	known.Bug(t, 4228, wrong)
 }
