@@ -50,7 +50,7 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 
 **Cost.** Level 7 has three new messages with the home, a new form of copy and of its record, and one more field in a log entry. Each copy costs its sender a second seal and a SHA-256. A rescue of a UE that ciphers its answer takes one more round trip to the home. A relayed RAND has 80 random bits. A UE that comes back by a third edge before its first edge has heard that it left has that handover refused once. Until the upgrade is finalised nothing is protected but by the last three rows, and keys that were seen before stay valid.
 
-**Tests.** `TestACapturedKeeperLearnsNoKeyAndHarmsNoSession` runs a thief with an edge's credentials, which keeps all that it is sent. Six of its ten attacks must succeed at level 6, so the test shows the bugs as well as the fix. `TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers` has an answer with a MAC, a ciphered one, and a plain one as OpenAirInterface's UE gives.
+**Tests.** `TestACapturedKeeperLearnsNoKeyAndHarmsNoSession` runs a thief with an edge's credentials, which keeps all that it is sent. Six of its eleven attacks must succeed at level 6, so the test shows the bugs as well as the fix. `TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers` has an answer with a MAC, a ciphered one, and a plain one as OpenAirInterface's UE gives.
 
 **A wrong guess.** The thief's first attack on the holder failed at level 6 too. The honest edge's challenge had come first. The test now gives the thief the shorter path.
 
@@ -63,3 +63,14 @@ A copy then shows no key, so a keeper passes it on with no challenge of its own.
 A keeper now passes a copy before any challenge. If that rescue got no further, the asker kept the copy for ten minutes. At the UE's next rescue the home refused it, and the keeper's current copy, which has the same name, counted as tried.
 
 A new fetch now begins by dropping what was passed for earlier ones. To refuse by epoch would also have cured it, but could start a rescue from a state that is minutes old. The test is `TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue`. Its outside case has been right in both its forms since.
+
+## What that tester found by reading
+
+Each of the first three failed in a test before its fix. The model has none of them, and five of its seven rules only record the design.
+
+| way | now |
+|---|---|
+| The holder has come back empty, and the thief claims the UE for ever | After 4 s a holder that does not know the name counts as lost. |
+| The thief searches 2^32 keys for one that verifies the UE's message, and gives it to a copy of its own session. The SIM refuses that challenge, and the UE was told to register again. | A wrong answer refuses only that copy, while anything else can be tried. The test is `TestACopyOfAnotherSessionThatVerifiesAUECostsItNothing`. |
+| The home's answer to a rescue had a tag with which the thief could have true challenges relayed | No answer has the tag. |
+| A claim keeps a UE that has no session from being told so. A replayed first message costs the home a log entry and an SQN each time. A keeper can link a session's names. | Not fixed. The security page says so. |

@@ -169,6 +169,12 @@ func TestACapturedKeeperLearnsNoKeyAndHarmsNoSession(t *testing.T) {
 			r.speakUnderB()
 			return !r.keepsSession()
 		}, hasNoControl: true},
+		"it says that it has a UE whose holder has come back empty": {harms: func(r capturedRig) bool {
+			r.renameUntil(func() bool { return !r.thief.Keeps })
+			r.thief.Claims = true
+			r.killWithItsMachine(func() {})
+			return !r.keepsSession()
+		}, hasNoControl: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newCapturedRig(t, level.V7)
@@ -198,4 +204,23 @@ func TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers(t *testing.T) {
 			r.requireKeptAt(r.b1, crowd)
 		})
 	}
+}
+
+// Bug 4164. A MAC has 32 bits, so a captured edge can find keys that verify a message which it has been shown. It gives those to a
+// session of its own, and falls silent.
+func TestACopyOfAnotherSessionThatVerifiesAUECostsItNothing(t *testing.T) {
+	r := newRigOfThree(t)
+	r.inOneLane()
+	thief := r.c1.site
+	thief.Processors = 1
+	p := r.sleepers(1, 7)[0]
+	r.sleep(r.served(r.c1))
+	r.wait(second)
+	thief.do(func() { thief.PassFirstOffAs(r.Now(), r.a.Edge, r.b.id) })
+	r.wait(second)
+	r.a.do(func() { r.a.DropCopyOfFirst(r.Now()) })
+	thief.kill()
+	r.wait(second)
+	r.requireKeptAt(r.b1, []*phone{p})
+	r.require(r.b.count(edge.AuthenticationsFailed) == 1, "the false copy was not tried")
 }

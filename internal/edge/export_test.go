@@ -231,6 +231,15 @@ func (s *Lanes) SecretsOfFirst() map[string][]byte {
 	return map[string][]byte{"K_AMF": slices.Clone(u.security.kamf[:]), "K_NASenc": keys.Enc[:], "K_NASint": keys.Int[:], "NH": slices.Clone(u.security.hop.NH[:])}
 }
 
+// PassFirstOffAs gives the edge's one UE the name and the keys of another edge's, and sends a third a copy of it.
+func (s *Lanes) PassFirstOffAs(now mono.Time, victims *Lanes, at session.NodeID) {
+	e, victim := s.first(), victims.first().residents[0]
+	u := e.residents[0]
+	u.security = victim.security
+	e.adoptName(u, victim.tmsi)
+	e.proxy.Standby(now, u.phone, at, true)
+}
+
 // CopyOf returns the record that a keeper has of a session, and its lane's Proxy.
 func (s *Lanes) CopyOf(id session.ID) ([]byte, *proxy.Proxy) {
 	e := s.rouse(s.lanes[slices.IndexFunc(s.lanes[:], func(l *lane) bool { return l.proxy.KeepsCopy(id) })])

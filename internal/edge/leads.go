@@ -68,9 +68,9 @@ func (e *Edge) hasLost(f *fetch, holder session.NodeID) bool {
 	case e.isLost(f, holder):
 		return true
 	case holder == e.self:
-		return f.forsaken && len(e.knownAs(f.name)) == 0
+		return (f.forsaken || f.doubted && e.topology.AtLevel(level.V7)) && len(e.knownAs(f.name)) == 0
 	}
-	return f.forsaken && !slices.Contains(f.namedAt, holder)
+	return (f.forsaken || slices.Contains(f.deniedBy, holder)) && !slices.Contains(f.namedAt, holder)
 }
 
 // openLeads returns those whose copies are wanted.
@@ -112,6 +112,20 @@ func (e *Edge) giveUp(f *fetch) {
 		}
 	}
 	e.notFetched(f)
+}
+
+// answeredWrongly follows a SIM's refusal of a rescue's challenge. Another edge may have made that copy fit the stranger's message,
+// so the stranger is refused only if nothing else can be tried.
+func (e *Edge) answeredWrongly(f *fetch) {
+	e.counters[AuthenticationsFailed]++
+	from := f.rescue.from
+	f.rescue, f.refused = nil, append(f.refused, from)
+	switch {
+	case from.Holder != 0 && !f.wide:
+		e.askAround(f)
+	case from.Holder == 0 || !e.isOrphaned(f) && !f.claimed:
+		e.notFetched(f)
+	}
 }
 
 // overrules reports whether a rescue no longer waits for any edge.

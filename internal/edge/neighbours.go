@@ -27,6 +27,7 @@ type fetch struct {
 	wide        bool             // all edges have been asked
 	leads       []lead
 	namedAt     []session.NodeID // the edges that have a UE under its name
+	deniedBy    []session.NodeID // those that have said that they do not have it, since it was doubted
 	orphaned    bool             // some copy's holder has lost it, so that copy is wanted
 	forsaken    bool             // no edge that answers has it
 	doubted     bool             // all have been asked again after trustedRounds
@@ -315,6 +316,9 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 	}
 	if note.named && !slices.Contains(f.namedAt, from) {
 		f.namedAt = append(f.namedAt, from)
+	}
+	if f.doubted && !note.holds && e.topology.AtLevel(level.V7) && !slices.Contains(f.deniedBy, from) {
+		f.deniedBy = append(f.deniedBy, from)
 	}
 	e.noteLead(f, lead{from, note.copyOf})
 	e.concludeFetch(f)

@@ -204,8 +204,7 @@ func (e *Edge) judgeAnswer(f *fetch, a nassec.Answer) {
 	case !a.Given || f.isAmbiguous():
 		e.counters[NASRefused]++
 	default:
-		e.counters[AuthenticationsFailed]++
-		e.notFetched(f)
+		e.answeredWrongly(f)
 	}
 }
 

@@ -71,12 +71,11 @@ func (e *Edge) partnerAnswered(f *fetch, from session.NodeID, m *peer.Roaming) {
 	}
 }
 
-// roamerFailed has the UE register afresh, unless it may have answered another challenge.
+// roamerFailed gives its copy up, unless the UE may have answered another challenge.
 func (e *Edge) roamerFailed(f *fetch) {
 	if f.isAmbiguous() {
 		f.rescue.endsAt = e.now
 		return
 	}
-	e.counters[AuthenticationsFailed]++
-	e.notFetched(f)
+	e.answeredWrongly(f)
 }

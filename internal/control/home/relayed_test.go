@@ -236,6 +236,7 @@ func TestAKeepersClaimGetsNoEpochAndItsKeyOnlyForTheSIMsAnswer(t *testing.T) {
 	v := f.Mobility.GiveVector(ask, network).(*peer.KeeperVector)
 	answer := f.answer(Challenge{RAND: v.RAND, AUTN: v.AUTN}, 0)
 	keyFor := func(resStar [16]byte) session.Key { return v.LockedKey.LockedBy(aka.LockKAMF(v.LockedKAMF, resStar)) }
+	f.require(v.Tag == session.Tag{}, "an edge that has only shown a copy would learn a tag, and could have challenges relayed")
 	key := held.secret.CopyKey()
 	f.require(keyFor(answer.RESStar) == key, "the SIM's answer does not unlock the key")
 	f.require(keyFor(v.HXRESStar) != key && v.LockedKey != key && claim.secret.CopyKey() != key, "the keeper needs no answer")

@@ -74,17 +74,18 @@ func (mb *mobility) vetChallenger(edge session.NodeID, m *peer.AskVector) (l *li
 // GiveVector applies the command, and returns the answer for the edge: a peer.Vector, or a peer.KeeperVector.
 func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) wire.Coder {
 	l, isKeeper, cause := mb.vetChallenger(g.Edge, &g.AskVector)
+	asked := peer.AskVector{Held: g.Held, Number: g.Number} // the tag may be the leader's, for an AskRescue
 	if cause != session.CauseNone {
-		return &peer.Vector{AskVector: g.AskVector, Cause: cause}
+		return &peer.Vector{AskVector: asked, Cause: cause}
 	}
 	sub := mb.subscribers.at(l.row)
 	sqn := sub.nextSQN(0)
 	if sqn == 0 {
-		return &peer.Vector{AskVector: g.AskVector, Cause: session.CauseAuthentication}
+		return &peer.Vector{AskVector: asked, Cause: session.CauseAuthentication}
 	}
 	v := aka.NewVector(sub.keys(), sqn, g.RAND, servingNetwork)
 	kamf := aka.KAMF(aka.KSEAF(v.KAUSF, servingNetwork), sub.imsi)
-	answer := peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar)}
+	answer := peer.Vector{AskVector: asked, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar)}
 	if g.Relayed {
 		return &answer
 	}
