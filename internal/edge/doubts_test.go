@@ -145,6 +145,17 @@ func TestACutThatMeetsAnOverflowIsNotBilled(t *testing.T) {
 	r.require(billed <= heard && billed+6*88 >= heard, "%d bytes are billed, for %d", billed, heard)
 }
 
+// Bug 2260. The packets have all arrived.
+func TestAnOverflowLeavesUnbilledOnlyTheRoundsWhoseAnswersItHasLost(t *testing.T) {
+	misbilled(t, -packetsIn(100*ms, 20*ms), 0, func(r *rig, p *phone) {
+		r.a1.mute = true
+		r.trickle(p, 100*ms)
+		r.a.N3Overflowed()
+		r.a1.mute = false
+		r.trickle(p, second)
+	})
+}
+
 // Bug 3426. N3 comes back from a cut, and the successor writes off rounds of UEs that it has yet to restore.
 func TestAWriteOffAfterATakeoverRestoresNobody(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)

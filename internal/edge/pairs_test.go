@@ -56,9 +56,7 @@ func TestAHandoverOutlivesEachFaultOfEitherPair(t *testing.T) {
 			r.a1.Forwards, r.b1.Forwards = random.IntN(2) == 0, random.IntN(2) == 0
 			p := r.served(r.a1)
 			hangUp := r.call(p)
-			if r.b1.Forwards { // a source's successor may have missed a frame that came back, and takes the unproven one for that
-				r.a.pair.unbilled[p] += 88
-			}
+			first := r.a.pair.latest
 			for n, to := range []*cell{r.b1, r.a1} {
 				r.wait(pairtest.Settled + time.Duration(random.IntN(20))*ms)
 				r.After(time.Duration(random.IntN(70_000))*time.Microsecond, func() { r.a.pair.strike(fault, random.IntN(5)) })
@@ -74,6 +72,9 @@ func TestAHandoverOutlivesEachFaultOfEitherPair(t *testing.T) {
 			r.requireCall(p, 250*ms)
 			r.requireNothingTwice(p)
 			r.requireUnbroken(p)
+			if r.b1.Forwards && r.a.pair.latest != first { // a source's successor may have missed a frame that came back, and takes the unproven one for that
+				r.a.pair.unbilled[p] += 88
+			}
 			r.requireFairBills()
 		})
 	}
