@@ -151,3 +151,15 @@ func TestADetachHidesNoDropThatHasAnotherCause(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4285.
+func TestALossThatIsReportedTwiceHasOneLine(t *testing.T) {
+	lost := func(at int64, symptom session.Symptom) event.Event {
+		return event.Event{Kind: event.DataLost, IMSI: somebody, UnixMs: at, Serial: uint32(at) | 1, Symptom: symptom, LengthMs: 900}
+	}
+	up, down := session.SymptomDataUnsent, session.SymptomDataUnreceived
+	events := Merge([]event.Event{lost(1000, up), lost(1020, down), lost(1150, up), lost(20_000, up)})
+	if lines := Lines(federationtest.Small(), events, event.Span{Until: 30_000}, 0); len(lines) != 3 {
+		t.Errorf("got %+v", lines)
+	}
+}

@@ -17,19 +17,19 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// sameRefusalMs is how far apart a home's record of a refusal and its phone's may be.
-const sameRefusalMs = 2000
+// sameReportMs is how far apart two copies of a report may be dated, or a home's record of a refusal and its phone's.
+const sameReportMs = 2000
 
 // Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
 // servedBy is its core at the span's end, if that is known.
 func Lines(t *federation.Topology, events []event.Event, within event.Span, servedBy session.CoreID) []model.Event {
 	ofEdge := edgeOutageLines(t, events, within)
 	lines := outageLines(t, events, within, servedBy)
-	events = withoutKnownStays(events)
+	events = withoutRepeatedLosses(withoutKnownStays(events))
 	var refused, emergency event.Event
 	for i := range events {
 		e := &events[i]
-		repeat := e.Kind == event.Refused && e.Cause == refused.Cause && e.UnixMs-refused.UnixMs < sameRefusalMs
+		repeat := e.Kind == event.Refused && e.Cause == refused.Cause && e.UnixMs-refused.UnixMs < sameReportMs
 		if e.Kind == event.Refused {
 			refused = *e
 		}
@@ -66,6 +66,21 @@ func withoutKnownStays(events []event.Event) []event.Event {
 		}
 		repeat := known[e.Epoch]
 		known[e.Epoch] = true
+		return repeat
+	})
+}
+
+// withoutRepeatedLosses leaves one copy of each report of lost data. A phone repeats one until it is acknowledged, and each copy is
+// dated by its own arrival. Two periods of one direction begin further apart than that.
+func withoutRepeatedLosses(events []event.Event) []event.Event {
+	var known []event.Event
+	return slices.DeleteFunc(events, func(e event.Event) bool {
+		if e.Kind != event.DataLost {
+			return false
+		}
+		known = slices.DeleteFunc(known, func(k event.Event) bool { return e.UnixMs-k.UnixMs > sameReportMs })
+		repeat := slices.ContainsFunc(known, func(k event.Event) bool { return k.Symptom == e.Symptom && k.LengthMs == e.LengthMs })
+		known = append(known, e)
 		return repeat
 	})
 }
