@@ -12,4 +12,4 @@ A multicast MAC address would have reached the UDP socket by itself, but some ro
 
 **Test.** `TestAMirrorOverhearsSCTPInUDP`.
 
-**Runs.** Its outside case was right three times, with silences of 136 to 247 ms. It was wrong in three runs on four processors that a linter or eight busy loops shared: 1 to 16 calls of 16 dropped, with silences of up to 1 s. Its control, in IP, also failed there, in one run of three under this build and one of two under 0.8.0. A successor then took up to 140 ms to start. The silences of 1 s were not traced.
+**Runs.** Its outside case was right three times, with silences of 113 to 247 ms. It was wrong in three runs on four processors that a linter or eight busy loops shared: 1 to 16 calls of 16 dropped, with silences of up to 1 s. Its control, in IP, also failed there, in one run of three under this build and one of two under 0.8.0. A successor then took up to 140 ms to start. The silences of 1 s were not traced.

@@ -65,13 +65,20 @@ func (s *standing) differs(other *standing) bool {
 	return s != other && (other == nil || s.role != other.role || s.partner != other.partner || s.trouble != other.trouble)
 }
 
+func (s *standing) hasLameMirror() bool { return s.role == pair.Active && s.trouble != "" }
+
+// yieldsAt reports whether a member that ends for that cause hands the edge over. A mirror that cannot serve takes it only if no process follows soon.
+func (s *standing) yieldsAt(cause error) bool {
+	return !s.hasLameMirror() || errors.Is(cause, ErrForGood)
+}
+
 func (s *standing) describe(r *peer.EdgeReport) {
 	if s == nil {
 		return
 	}
 	r.Members, r.Unmirrored = make([]peer.MemberReport, federation.MaxMembers), s.trouble
 	r.Members[s.member] = peer.MemberReport{Role: s.role.String(), Release: level.This()}
-	if s.role == pair.Active && s.trouble != "" { // its mirror could not serve
+	if s.hasLameMirror() {
 		r.Members[s.member].Role = peer.RoleAlone
 	}
 	r.Members[1-s.member] = peer.MemberReport{Role: peer.RoleSilent}

@@ -88,7 +88,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 		l.giveWay(ctx)
 	}
 	l.emptyIntakes()
-	if g != nil {
+	if g != nil && g.standing.Load().yieldsAt(context.Cause(ctx)) {
 		g.yield()
 	}
 	if !l.outlivesProcess() || !errors.Is(context.Cause(ctx), ErrRestart) {

@@ -39,8 +39,11 @@ func TestAMirrorWithNoCarrierIsReportedAndTakesOverOnlyToSaveTheRecords(t *testi
 	}
 	active.Pause(200 * ms)
 	y.run(time.Second)
+	active.Kill(200 * ms)
+	y.run(time.Second)
+	restarts := y.lineages[0].successors
 	active.Unplug(time.Second)
-	if y.run(2 * time.Second); y.lineages[0].successors != 0 {
+	if y.run(2 * time.Second); restarts != 1 || y.lineages[0].successors != 1 {
 		t.Fatal("it has taken over")
 	}
 	active.Die(2 * time.Second)
