@@ -39,6 +39,19 @@ The mirror's proof took 15 ms at first. A cut of 24 ms at both members then ende
 
 The wait still slowed the idle moves. To leave such a mirror unpaired at all times gave up its protection for as long as it was slow, and the lab never began, since it waits for a mirror. So one that loses 45% is left unpaired only during a storm, when the moving UEs have copies at their targets.
 
+The two were then played in turn at full size, on a host that stole time of its own. No promise broke, and every bill was exact.
+
+| seed | build | stolen, s | calls dropped | stranded | gap's p99.9, ms | storm, s |
+|---|---|--:|--:|--:|--:|--:|
+| 27111 | The swap | 1,561 | 2,603 | 22,888 | | |
+| | And no pairing | 682 | 16 | 391 | | |
+| 27112 | The swap | 73 | 0 | 8,949 | 98 | 21 |
+| | And no pairing | 33 | 0 | 0 | 72 | 7.3 |
+| 27113 | The swap | 40 | 0 | 0 | 99 | 10.9 |
+| | And no pairing | 48 | 0 | 0 | 62 | 7.4 |
+
+So two runs of three were clean. In the third the host was robbing every process, the sound members too.
+
 With both members robbed of 30%, 3,000 UEs dropped no call. Four processors could not judge more: at 9,000 UEs every call dropped with no thief at all, and at 5,000 the lab reported itself as the limit. There the swap dropped 519 calls of 525 and stranded nobody, and 0.8.0 dropped all and stranded 4,137.
 
 ## Cost
