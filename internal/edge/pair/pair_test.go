@@ -84,12 +84,11 @@ func TestMembersThatBothKeepStallingDoNotTakeTurns(t *testing.T) {
 		active.Pause(100 * ms)
 		y.run(200 * ms)
 		mirror.Pause(60 * ms)
-		y.run(100 * ms)
+		if y.run(100 * ms); y.lineages[0].successors != 2 || !active.Role().Serves() {
+			t.Fatalf("it has been taken over %d times, and the first member is %v", y.lineages[0].successors, active.Role())
+		}
 	}
-	if n := y.lineages[0].successors; n > 2 {
-		t.Fatalf("it has been taken over %d times", n)
-	}
-	active, mirror = y.awaitPair(time.Second)
+	y.awaitPair(time.Second)
 	active.Die(time.Second)
 	if y.run(160 * ms); !mirror.Role().Serves() {
 		t.Errorf("after a death the mirror is %v", mirror.Role())
