@@ -24,4 +24,6 @@ After [the trace of bug 95](bug-095-overload.md#the-trace-of-the-starved-shard) 
 At first those beacons also said that the replica had room, as its count of packets was low. Phones then repeated their voice at each change of legs, and `TestTroubleMakesPhonesSendNoMore` failed 2 seeds of 12. They now say that it is full, and it passes 40 of 40.
 Beacons every 132 ms, which a phone bears from a full replica, left an emergency call unclear in 1 seed of 12.
 
-**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`. `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` is expected to fail.
+**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`. `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` plays a seed that once failed.
+
+**It no longer shows.** The same story was played to trace the lost frames. No emergency call lost any, in 100 seeds with 0.8.0 and in 160 with the fix of [3386](bug-3386-an-emergency-call-on-one-replica.md). So some change before 0.8.0 ended it, and which one was not looked for. The test now asserts the right result.

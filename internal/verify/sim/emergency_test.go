@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/history/assignment"
 	"baton/internal/model/session"
@@ -315,19 +314,10 @@ func TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload(t *testing.T) {
 	stage(t, "four times", 1, busyWithDestinations(), dialsInOverload(4, firstPlane))
 }
 
-// One seed in 15 loses a few of a call's first frames.
+// Bug 710. Under this seed a call once lost a few of its first frames.
 func TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop(t *testing.T) {
 	t.Parallel()
-	w := newWorld(19, steps())
-	v := w.play(func() {
-		w.build(busyWithDestinations())
-		dialsInOverload(4, firstPlane)(scene{w})
-	})
-	if v == nil {
-		known.BugByChance(t, 710, nil)
-		return
-	}
-	showViolation(t, 710, "test", v)
+	playSeed(t, 19, busyWithDestinations(), dialsInOverload(4, firstPlane))
 }
 
 // Bug 1364.
