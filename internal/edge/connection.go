@@ -93,14 +93,11 @@ func (e *Edge) find(g *gnb, ids n2.IDs, m n2.Message) *connection {
 	cause := n2.InconsistentRemoteID
 	switch {
 	case c == nil || c.gnb != g:
-		if e.pathSwitcher.takeFromSource(c, g, m) {
-			return nil
-		}
 		cause = n2.UnknownLocalID
 	case !c.hasRANID || c.RAN == ids.RAN:
 		return c
 	}
-	if _, last := m.(*n2.UEContextReleaseComplete); !last {
+	if _, last := m.(*n2.UEContextReleaseComplete); !last && !e.pathSwitcher.takeFromSource(c, m) {
 		e.counters[BadMessages]++
 		e.tellAbout(g, ids.AMF, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: new(ids.AMF), RAN: new(ids.RAN)}, Cause: cause})
 	}

@@ -290,6 +290,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 	switch m := m.(type) {
 	case *n2.UEContextReleaseComplete:
 		e.closed(c)
+		e.pathSwitcher.awaitSource(c)
 		return
 	case *n2.UEContextReleaseRequest:
 		e.name(c, ids.RAN)

@@ -27,6 +27,24 @@ func (r *rig) textOnce(from, to *texter, meanwhile func()) {
 	r.require(len(to.got) == before+1, "the UE has had it %d times", len(to.got)-before)
 }
 
+// holdNAS keeps a gNB's Uplink NAS Transports from its edge, until they are released.
+func (r *rig) holdNAS(c *cell) (release func()) {
+	var held []n2.Message
+	c.garble = func(b []byte) []byte {
+		if m, is := n2.Decode(b).(*n2.UplinkNASTransport); is {
+			held = append(held, m)
+			return nil
+		}
+		return b
+	}
+	return func() {
+		c.garble = nil
+		for _, m := range held {
+			c.site.do(func() { c.site.take(c.link, m) })
+		}
+	}
+}
+
 // Bug 4022.
 func TestAnSMSWhoseAnswerCrossesSomethingComesOnce(t *testing.T) {
 	play(t, []story{
@@ -54,6 +72,32 @@ func TestAnSMSWhoseAnswerCrossesSomethingComesOnce(t *testing.T) {
 				r.After(10*ms, func() { r.a1.HandOverXn(b.UE, r.a2.GNB) })
 			})
 			r.require(r.a.count(edge.PathSwitches) == 1, "the UE has not moved")
+		}},
+		{"two, there and back", func(r *rig) {
+			a, b := r.texter(r.b1), r.texter(r.a1)
+			r.textOnce(a, b, func() {
+				release := r.holdNAS(r.a1)
+				r.After(10*ms, func() { r.a1.HandOverXn(b.UE, r.a2.GNB) })
+				r.After(100*ms, func() { r.a2.HandOverXn(b.UE, r.a1.GNB) })
+				r.After(200*ms, release)
+			})
+			r.require(r.a.count(edge.PathSwitches) == 2, "the UE has not come back")
+		}},
+		{"one, and a release that is under way or over", func(r *rig) {
+			for _, takes := range []time.Duration{200 * ms, 0} {
+				a, b := r.texter(r.b1), r.texter(r.a1)
+				r.textOnce(a, b, func() {
+					release := r.holdNAS(r.a1)
+					r.After(10*ms, func() { r.a1.HandOverXn(b.UE, r.a2.GNB) })
+					r.After(100*ms, func() {
+						r.a2.hearsAt = r.Now().Add(takes)
+						r.a.do(func() {
+							r.a.take(r.a2.link, &n2.UEContextReleaseRequest{IDs: n2.IDs{AMF: n2.AMFID(b.AMFID()), RAN: n2.RANID(b.RANID())}})
+						})
+					})
+					r.After(200*ms, release)
+				})
+			}
 		}},
 	}, federation.Access{}, nil)
 }

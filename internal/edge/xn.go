@@ -135,14 +135,35 @@ func (e *pathSwitcher) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.stay(u)
 }
 
-// takeFromSource takes a NAS message that a path switch has passed on N2, and reports whether m is one. c may be nil.
-func (e *pathSwitcher) takeFromSource(c *connection, g *gnb, m n2.Message) bool {
-	late, isNAS := m.(*n2.UplinkNASTransport)
-	if !isNAS || c == nil || c.xn == nil || c.xn.former != g.tunnel.Addr() || c.ue == nil {
-		return false
+// lateNASWithin is how long after a path switch a NAS message is taken under the connection's earlier names. Its MAC says whose it is.
+const lateNASWithin = 10 * time.Second
+
+func (e *pathSwitcher) hasJustSwitched(c *connection) bool {
+	return c.xn != nil && c.xn.switched != 0 && e.now.Sub(c.xn.switched) < lateNASWithin
+}
+
+// awaitSource follows the completed release of a connection whose UE's answer to an SMS may still come from an Xn source.
+// The edge's ID goes on naming that UE for a while, and the gNB's does not.
+func (e *pathSwitcher) awaitSource(ended *connection) {
+	if u := e.byPhone[ended.phone]; u != nil && e.hasJustSwitched(ended) && e.smsf.isAnswering(u) {
+		c := e.addConnection(ended.gnb, ended.AMF)
+		c.phone, c.released, c.xn = ended.phone, true, &xnSwitch{switched: ended.xn.switched}
+		e.awaitRelease(c)
 	}
-	e.touch(c.ue)
-	e.uplinkMessage(c.ue, late.NAS)
+}
+
+// takeFromSource takes a NAS message that a path switch has passed on N2, and reports whether m is one. c may be nil.
+func (e *pathSwitcher) takeFromSource(c *connection, m n2.Message) bool {
+	late, isNAS := m.(*n2.UplinkNASTransport)
+	switch {
+	case !isNAS || !isProtected(late.NAS) || c == nil || !e.hasJustSwitched(c):
+		return false
+	case c.ue == nil:
+		e.smsf.hearAfterRelease(c, late.NAS)
+	case c.ue.registration == nil:
+		e.touch(c.ue)
+		e.uplinkMessage(c.ue, late.NAS)
+	}
 	return true
 }
 
