@@ -29,6 +29,8 @@ The same reading of the code found two more.
 - The gateway could say which numbers it lacks in its answer to a Close. That is exact, but changes a message of the packet path for a diagnostic.
 - The old account's shortfall could be set against the new one's surplus. A surplus shows only when the flow pauses, which a stream may never do.
 
-**The cost.** Uplink that is really lost in the two seconds before a change of plan or credit has no line. A held call with neither RTP nor RTCP is still an `access` drop, whose text says that the UE may have been muted. Each voice frame that a phone sends has 12 more bytes read, and its state has 32 more. No format or message changed, so RTP's numbers do not follow a UE to another edge.
+**The cost.** Uplink that is really lost in the two seconds before a change of plan or credit has no line. A held call with neither RTP nor RTCP is still an `access` drop, whose text says that the UE may have been muted. Each voice frame that a phone sends has 12 more bytes read, and its state has 32 more. From level 7 a phone's state ends with up to 13 bytes of its RTP, so that its next edge can judge a silence. One that is made from a checkpoint forgets them, since its predecessor may have carried more.
+
+Its three outside cases were each right in two runs of two, on three processors of a machine whose load was over 60.
 
 **Tests,** each of which fails without the fix: `TestAChangeOfAccountIsNoLoss`, `TestACallOnHoldIsNoDrop`, `TestACallThatNeedsNoCreditDoesNotDropWithTheBalance`, `TestARedialOnTheSamePortsIsNoDrop`, `TestAHistoryHasTheDropOfTwoUEsThatLoseTheirRadioTogether`, `TestLostVoiceIsNoLossOfData`.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -99,6 +100,9 @@ func (p *phone) code(c *stateCoder) {
 	if wire.Optional(c.Codec, &p.troubles) {
 		p.troubles.queue.code(c)
 		p.troubles.losses.code(c)
+	}
+	if f := p.flows; f != nil && (c.Reading() && c.More() || f.talk.rtp.runs && p.cfg.Topology.AtLevel(level.V7)) {
+		f.talk.rtp.code(c.Codec)
 	}
 }
 

@@ -27,7 +27,9 @@ var staysBehind = []string{
 	"usageReporter.stalledUntil", "relayed.challenge", "relayed.handover", "relayed.reselection", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "wallet.loan", "slice.blindAt", "slice.source", "slice.mark", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
-	"flows.interval", "phone.inInterval", "flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "exempt.namedAt", "exempt.namedUnder", "flows.unacknowledged", "flows.marks", "talk.offeredAt", "talk.offeredTo", "talk.rtp", "talk.farHolds", "flowAccount.dataAt", "flowAccount.paidTwice", "talk.pausedAt", "talk.takenFrom", "talk.takenAt", "talk.lost", "talk.unanswered", "talk.omits", "talk.frozenAt", "talk.missed", "flowAccount.settledAt", "troubles.open", "troubles.refusal", "troubles.refusedAt", "troubles.mutedAt", "troubleQueue.tries", "troubleQueue.reportAt", "Outbound.asks", "hosts.shuns",
+	"flows.interval", "phone.inInterval", "flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "exempt.namedAt", "exempt.namedUnder", "flows.unacknowledged", "flows.marks", "talk.offeredAt", "talk.offeredTo", "talk.farHolds", "flowAccount.dataAt", "flowAccount.paidTwice", "talk.pausedAt", "talk.takenFrom", "talk.takenAt", "talk.lost", "talk.unanswered", "talk.omits", "talk.frozenAt", "talk.missed", "flowAccount.settledAt", "troubles.open", "troubles.refusal", "troubles.refusedAt", "troubles.mutedAt", "troubleQueue.tries", "troubleQueue.reportAt", "Outbound.asks", "hosts.shuns",
+	// This is coded only from level 7, and these phones have no federation.
+	"talk.rtp",
 	// A fragment that follows its datagram's first across a move counts as a stranger's.
 	"hosts.up", "hosts.down",
 	// An acknowledgement is repeated anew, and its proof is the core's.

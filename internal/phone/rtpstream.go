@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 )
@@ -34,6 +35,14 @@ func (s *rtpStream) take(frame session.Packet) {
 	h, possible := frame.RTP()
 	s.runs = possible && h.SSRC == s.last.SSRC && (s.runs || h.Sequence == s.last.Sequence+1)
 	s.last, s.reportedAt = h, 0
+}
+
+// code is for a stream that runs.
+func (s *rtpStream) code(c *wire.Codec) {
+	wire.Int(c, &s.last.SSRC)
+	wire.Int(c, &s.last.Timestamp)
+	wire.Int(c, &s.last.Sequence)
+	s.runs = true
 }
 
 // gapBefore judges the silence from some time until the next frame. Frames that were only held up follow each other too,

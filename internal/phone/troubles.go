@@ -95,6 +95,7 @@ func (p *phone) inSilence() bool { return p.troubles != nil && p.troubles.open.S
 func (p *phone) noteMade(by session.Symptom) {
 	if p.flows != nil {
 		p.flows.talk.madeAt, p.flows.talk.madeBy = p.now, by
+		p.flows.talk.rtp = rtpStream{} // its predecessor may have carried more
 	}
 }
 

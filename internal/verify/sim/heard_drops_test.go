@@ -66,7 +66,7 @@ func blowsOfTheRest() []blow {
 }
 
 // Bugs 2761, 2872 and 3181 to 3186. Up to three faults strike at about the time when calls are handed over.
-// No drop may be false, and no session lost. One run in 17 misses a drop in which a UE changes edge (3188). Any other miss fails.
+// No drop may be false, and no session lost. About one run in 25 misses a drop in which a UE changes edge (3188). Any other miss fails.
 func TestAHistoryHasADropJustIfItsCallHeardOne(t *testing.T) {
 	t.Parallel()
 	seeds := max(16, *takes)

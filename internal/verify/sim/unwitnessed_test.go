@@ -50,7 +50,7 @@ func TestACallOnHoldIsNoDrop(t *testing.T) {
 	for name, c := range map[string]struct{ reports, marked, hangsUp, moves bool }{
 		"with no RTCP": {}, "with RTCP": {reports: true}, "with RTCP that is marked as voice": {reports: true, marked: true},
 		"that is hung up": {reports: true, hangsUp: true}, "that is hung up, with marked RTCP": {reports: true, marked: true, hangsUp: true},
-		"that is handed over": {reports: true, moves: true},
+		"that is handed over": {reports: true, moves: true}, "that is handed over, with no RTCP": {moves: true},
 	} {
 		for _, toPhone := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/", toPhone), func(t *testing.T) {
@@ -128,6 +128,23 @@ func TestAHistoryHasTheDropOfTwoUEsThatLoseTheirRadioTogether(t *testing.T) {
 			drops := s.linesOf(end, "drop")
 			s.require(len(drops) == 1 && drops[0].Cause == string(timeline.Access), "it has %+v", drops)
 		}
+	})
+}
+
+// Bug 3188. Its far end sends nothing, and its next edge has only the last one's word of its numbers.
+func TestAHistoryHasTheDropOfAOneWayCallThatComesBackAtAnotherEdge(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, withEdgesAndHistory(), func(s scene) {
+		a, call := s.registered(planeA), &talk{}
+		s.stream(call, a, nil, s.rtpFlow())
+		s.run(2 * second)
+		s.setCover(a)
+		s.run(4 * second)
+		s.setCover(a, cover{planeB, never})
+		s.run(4 * second)
+		s.hush(call)
+		drops := s.linesOf(a, "drop")
+		s.require(len(drops) == 1 && drops[0].Cause == string(timeline.Access), "it has %+v", drops)
 	})
 }
 
