@@ -66,6 +66,8 @@ A new fetch now begins by dropping what was passed for earlier ones. To refuse b
 
 ## What that tester found by reading
 
+It found no way to get a key or take a session at level 7: the mark binds both edges, a relayed vector locks nothing, the digest covers the whole copy, and a ground node answers only for the roamer that its partner has confirmed. It found five gaps in the security page's other claims.
+
 Each of the first three failed in a test before its fix. The model has none of them, and five of its seven rules only record the design.
 
 | way | now |

@@ -21,3 +21,9 @@ A keeper also tells an edge that has [begun afresh](bug-4033-a-rebooted-keeper-g
 **Runs.** With real processes, an edge with 200 idle UEs lost its memory and its disk. All were reached with their sessions 2.4 s after their gNB had set up.
 
 The real-process test of 4032 failed twice after this fix, since its UEs were rescued and did not register again. Their keeper now loses its memory too.
+
+## Bug 4174: a takeover just after the fresh start forgot it
+
+**Found by** a model that played `edge-deaths` with 2,000 UEs on starved machines. A pair began afresh, and its other member took over 0.8 s later. 75 idle UEs that had just moved there were never paged. The run's record does not show which messages were lost, so this fits it and is not shown to be its cause.
+
+The word of a fresh start, and the wait for the keepers' names, were only in the process's memory. The edges that may not have been heard out are now a record, and a successor tells them again. The test is `TestAnEdgeThatComesBackEmptyGetsItsUEsThoughItIsTakenOverAtOnce`. That run was not repeated.

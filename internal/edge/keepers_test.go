@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -385,4 +386,21 @@ func TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue(t *testing.T) {
 	r.wait(second)
 	r.cutOffWithCore()
 	r.requireKeptAt(r.b1, crowd)
+}
+
+// Bug 4174.
+func TestAnEdgeThatComesBackEmptyGetsItsUEsThoughItIsTakenOverAtOnce(t *testing.T) {
+	for _, after := range []time.Duration{ms, 3 * ms, 5 * ms, 7 * ms, 9 * ms, 11 * ms, 15 * ms, 20 * ms, 30 * ms} {
+		r := newRig(t, federation.Access{}, nil)
+		crowd := r.sleepers(3, 7)
+		r.wait(5 * second)
+		r.a.kill()
+		r.a.names = nil
+		r.reboot(r.a)
+		r.wait(after)
+		r.a.takeOver(50 * ms)
+		r.a1.connect()
+		r.Await(10*second, fmt.Sprint("all are rescued, with a takeover after ", after), func() bool { return r.a.Status().Registered == len(crowd) })
+		r.requireKeptAt(r.a1, crowd)
+	}
 }

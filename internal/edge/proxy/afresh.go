@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/edge/records"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
@@ -32,34 +33,73 @@ func (m *afresh) Code(c *wire.Codec) {
 // beginning is the edges that have yet to hear of this one's.
 type beginning struct {
 	afresh
+	at     records.Time
 	untold []session.NodeID
-	sayAt  mono.Time
+	// unsettled is those, and the ones that have answered since the last repeat. What they have sent may not have been read yet.
+	// A successor tells them all again.
+	unsettled []session.NodeID
+	sayAt     mono.Time
+}
+
+// Code implements wire.Coder, for its record.
+func (b *beginning) Code(c *wire.Codec) {
+	wire.Int(c, &b.at)
+	wire.Ints(c, &b.unsettled)
 }
 
 // BeginAfresh follows KeepUEsIn, if no earlier process has left those records. A front has no copies.
 func (p *Proxy) BeginAfresh() {
 	if p.router == nil && p.topology.AtLevel(level.V7) {
-		p.beginning.Number = p.random.Uint64() | 1
-		p.beginning.untold = slices.DeleteFunc(slices.Clone(p.topology.Edges()), func(edge session.NodeID) bool { return edge == p.self })
+		others := slices.DeleteFunc(slices.Clone(p.topology.Edges()), func(edge session.NodeID) bool { return edge == p.self })
+		p.beginning = beginning{at: p.records.Clock().Keep(p.now), unsettled: others}
+		p.keepBeginning()
+		p.resumeBeginning()
 	}
+}
+
+func (p *Proxy) keepBeginning() {
+	if len(p.beginning.unsettled) == 0 {
+		p.records.Delete(records.Beginning, 0)
+		return
+	}
+	p.records.Put(records.Beginning, 0, wire.Append(nil, &p.beginning))
+}
+
+func (p *Proxy) resumeBeginning() {
+	b := &p.beginning
+	if kept := p.records.Get(records.Beginning, 0); kept != nil && wire.Decode(kept, b) == nil {
+		b.Number, b.untold = p.random.Uint64()|1, slices.Clone(b.unsettled)
+	}
+}
+
+func (p *Proxy) sinceBeginning(now mono.Time) time.Duration {
+	return now.Sub(p.records.Clock().Recall(p.beginning.at))
 }
 
 // BeganAfresh reports whether other edges may still have copies of UEs that this one has lost with its records.
 func (p *Proxy) BeganAfresh(now mono.Time) bool {
-	return p.beginning.Number != 0 && now.Sub(p.startedAt) <= dormantFor
+	return p.beginning.Number != 0 && p.sinceBeginning(now) <= dormantFor
 }
 
 // sayAfresh returns when to call it again.
 func (p *Proxy) sayAfresh() mono.Time {
 	b := &p.beginning
-	if len(b.untold) == 0 || !p.BeganAfresh(p.now) {
+	if len(b.unsettled) == 0 {
 		return mono.Never
 	}
-	if p.now >= b.sayAt {
-		b.sayAt = p.now.Add(min(max(p.now.Sub(p.startedAt), afreshAfter), afreshEvery))
-		for _, edge := range b.untold {
-			p.sendInPassing(edge, &b.afresh)
-		}
+	if p.now < b.sayAt {
+		return b.sayAt
+	}
+	b.sayAt = p.now.Add(min(max(p.sinceBeginning(p.now), afreshAfter), afreshEvery))
+	if !p.BeganAfresh(p.now) {
+		b.untold = nil
+	}
+	if len(b.untold) < len(b.unsettled) && len(p.inbox.said) == 0 {
+		b.unsettled = slices.Clone(b.untold)
+		p.keepBeginning()
+	}
+	for _, edge := range b.untold {
+		p.sendInPassing(edge, &b.afresh)
 	}
 	return b.sayAt
 }

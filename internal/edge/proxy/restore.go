@@ -67,6 +67,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 	p.now, p.startedAt, p.records = now, now, s
 	p.uptime.afresh = s.Len(records.Uptime) == 0
 	p.resumeSerials()
+	p.resumeBeginning()
 	p.journal.resume(s)
 	p.restoreChannels()
 	p.restoreRequests()

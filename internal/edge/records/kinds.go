@@ -69,6 +69,9 @@ const (
 // LastSerial is the proxy's last serial number, once those have come round. Its id is zero.
 const LastSerial Kind = 80
 
+// Beginning is the edges that may have yet to hear that this one has begun afresh, from level 7. Its id is zero.
+const Beginning Kind = 81
+
 // LabNote is what an edge in the lab has lately told its crowds, in the order of telling.
 const LabNote Kind = 96
 
