@@ -12,9 +12,9 @@ Its first 3,000 found [4133](bug-4133-a-paused-member-took-its-loop-for-hung.md)
 
 | | schedules |
 |---|--:|
-| One member kept its session | 12,240 |
-| Of those, the pair lost it to [its limit](bug-4132-witnesses-forgot-at-a-restart.md): the standby and most witnesses all rebooted | 292 |
-| Only the pair kept it | 4,226 |
+| One member kept its session | 12,249 |
+| Of those, the pair lost it to [its limit](bug-4132-witnesses-forgot-at-a-restart.md): the standby and most witnesses all rebooted | 294 |
+| Only the pair kept it | 4,220 |
 
 So the rule is not met in full. The test excuses that one class, and counts it.
 
