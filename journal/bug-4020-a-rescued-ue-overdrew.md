@@ -17,8 +17,18 @@ In the edge's rig a steady download overdrew by 2,320 to 4,536 bytes in each of 
 
 **Fix.** From level 7 a rescue's hold keeps that difference as it falls, up to what it has given back while the rescuer could spend. Each reading of the owner revises it. The profile says that credit is held, so the edge keeps the PDU session at the end, and a phone that is told of more spend reports that. `spec/rescuers.pml` is the model.
 
-**Cost.** Four more fields in a hold. Such a UE's last few kB come after a pause of a report or two.
+**Cost.** Six more fields in a hold. Such a UE's last few kB come after a pause of a report or two.
 
-**Left.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. The hold could end early if a reading fell between the home's word and the phone's hearing it, and the UE had begun to spend within that moment. That was only reasoned.
+**A wrong guess.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. So a reading can repeat the home's word beside counts from before the phone heard it. That was first set aside as too narrow a race. It is the usual order at the end of the credit, where the core runs dry and saves a reading at once: 2 of 90 seeded runs overdrew, by 130 and 218 bytes. The hold now falls only when the phone has stopped, or once a smaller difference has stood for 15 s. The model does not have that.
 
-**Test.** `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice`.
+## A gateway's count passed for the rescuer's packets (4197)
+
+**Found by** a starved run of the widest outside case, in which a UE that was rescued twice could not spend its last 9,202 bytes. Its disks were gone, so that run itself was not traced. Seeded rescues in the edge's rig then left 2,092 bytes unspent in one of 90, and overdrew by a packet in four more.
+
+**Cause.** A gateway's count runs on through a rescue, and the rescuer's books go back to the checkpoint. So the count was always above what the rescuer had sent, and it took every packet for delivered. A lost one was never given back. One that was on its way made the stated spend too high, which hid as much of the old edge's.
+
+**Fix.** A standard UE's phone adds the excess to what it has sent and what was taken, and spends nothing for it. No format changes.
+
+**Left.** Another phone's count is believed only as far as the sender has sent, so uplink to a phone that is lost after a rescue can still pass for taken. That errs towards credit that the session cannot use.
+
+**Tests.** `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice`, and `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit`, which has the seven seeds that failed. All of 160 then passed.

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -45,6 +46,48 @@ func TestARescuedUEThatGoesOnSpendingSpendsNothingTwice(t *testing.T) {
 			r.wait(30 * second)
 			home := r.atHome(p)
 			r.require(p.Sessions == 1 && home.BalanceBytes >= 0 && home.BalanceBytes < largeBytes, "its balance ends at %d, with %d held, after %d sessions", home.BalanceBytes, home.HeldBytes, p.Sessions)
+		})
+	}
+}
+
+// Bugs 4020 and 4197. Without their fixes these seeds overdrew, or could not spend their last credit.
+func TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit(t *testing.T) {
+	for _, seed := range []uint64{5, 11, 14, 40, 44, 58, 75} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 7))
+			r := newRig(t, federation.Access{}, nil)
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 300_000})[0], r.a1)
+			r.announce(r.a, r.b, 0, time.Minute, 10*second)
+			talk := func(d time.Duration) {
+				for i := 0; i < int(d/(20*ms)) && p.Address.IsValid(); i++ {
+					r.sendDown(p, p.Address, false)
+					if i%3 == 0 {
+						r.sendUp(p, false)
+					}
+					r.wait(20 * ms)
+				}
+			}
+			some := func(s int) time.Duration { return time.Duration(random.IntN(s*1000)) * ms }
+			talk(5*second + some(5))
+			here, there, cellHere, cellThere := r.a, r.b, r.a1, r.b1
+			for k := range 1 + random.IntN(3) {
+				r.cutOff(here.id)
+				talk(some(2))
+				p.Camp(cellThere.GNB)
+				talk(2*second + some(3))
+				if random.IntN(4) > 0 {
+					r.change(p, admin.Change{Action: admin.TopUp, Bytes: 20_000 + uint64(random.IntN(60_000)), Key: fmt.Sprint(k)})
+				}
+				talk(some(5))
+				r.Drop = nil
+				talk(2*second + some(8))
+				here, there, cellHere, cellThere = there, here, cellThere, cellHere
+			}
+			talk(150 * second)
+			r.wait(15 * second)
+			home := r.atHome(p)
+			r.require(home.BalanceBytes >= 0 && home.BalanceBytes-int64(home.HeldBytes) < largeBytes, "its balance ends at %d, with %d held, after %d sessions", home.BalanceBytes, home.HeldBytes, p.Sessions)
 		})
 	}
 }

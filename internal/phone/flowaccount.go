@@ -210,6 +210,9 @@ func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, a
 		closed = 0
 	}
 	w.takenAfterAll(host, o, ack.Taken)
+	if !ack.By.Phone() && host.isRelayed() {
+		o.skipPredecessor(ack.Taken)
+	}
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
 	if ack.By.Phone() && !w.superseded(o) { // the home may have no room for the receipt
 		rise := ack.Taken - min(ack.Taken, o.receipt.reading())
@@ -218,6 +221,13 @@ func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, a
 	host.reportReceipt(&o.receipt, ack.Receipt(host.sessionID(), far))
 	w.noteTaken(host, o, ack.Taken)
 	w.noteLost(host, o, closed-min(closed, ack.Taken))
+}
+
+// skipPredecessor takes a gateway's count that has more than this phone has sent. The rest is from an earlier edge, and its home tells
+// of that spend. Left in the count, it would pass for each later packet, whether that was on its way or lost.
+func (o *flowAccount) skipPredecessor(taken uint64) {
+	others := taken - min(taken, o.sent-o.lost)
+	o.sent, o.taken = o.sent+others, o.taken+others
 }
 
 func (w *wallet) noteTaken(host walletHost, o *flowAccount, taken uint64) {

@@ -19,6 +19,10 @@ type untold struct {
 	stated  uint64 // the least that the rescuer takes its spend to be
 	most    uint64 // by how much the hold has fallen while the rescuer could spend
 	bytes   uint64
+	// A reading can repeat the home's own figure beside counts from before the phone heard it. So bytes falls only to a gap
+	// that has stood for holdBeats, which is longer than the next reading takes.
+	gap   uint64
+	beats uint8
 }
 
 func (u *untold) code(c *wire.Codec) {
@@ -26,11 +30,28 @@ func (u *untold) code(c *wire.Codec) {
 	wire.Int(c, &u.stated)
 	wire.Int(c, &u.most)
 	wire.Int(c, &u.bytes)
+	wire.Int(c, &u.gap)
+	wire.Int(c, &u.beats)
 }
 
 func (u *untold) follow(sub *subscriber) {
 	spend := sub.spend().Bytes
-	u.bytes = min(spend-min(spend, u.stated), u.most)
+	gap := min(spend-min(spend, u.stated), u.most)
+	if gap < u.gap || gap >= u.bytes {
+		u.beats = 0
+	}
+	u.gap, u.bytes = gap, max(u.bytes, gap)
+}
+
+func (u *untold) isFalling() bool { return u.gap < u.bytes }
+
+func (u *untold) beat() {
+	if !u.isFalling() {
+		return
+	}
+	if u.beats++; u.beats == holdBeats {
+		u.bytes, u.beats = u.gap, 0
+	}
 }
 
 // fell precedes the profile that gives back so many bytes of the hold.
@@ -50,6 +71,10 @@ func (hs *holds) noteStated(sub *subscriber, c *peer.Counts) {
 		return
 	}
 	hs.revise(h, func() {
+		if c.Spent.CreditVersion == h.credit && c.Spent.ShortOf == sub.allowed() { // it waits for the next profile, which has the whole spend
+			h.untold = untold{tracked: true, stated: sub.spend().Bytes}
+			return
+		}
 		h.untold.stated = max(h.untold.stated, c.Spent.Under(h.credit))
 		h.untold.follow(sub)
 	})
