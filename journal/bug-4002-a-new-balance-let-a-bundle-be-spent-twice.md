@@ -19,3 +19,5 @@ A subscriber that was postpaid has counted no spend, so nothing can run on. Its 
 **Cost.** Setting a balance no longer frees the part of a hold, or of a slice, that a month or a bundle would pay. Snapshots of level 7 have a new kind of remainder.
 
 **Tests.** `TestSettingABalanceLetsNoBundleBeSpentTwice`, which also shows that level 6 replays as it did. `TestNoChangeOfCreditBesideUnreportedUsageLetsAPhoneOverspend` plays every change of credit beside an honest phone that hears late and reports in any order. It failed on its first seed without the fix, found [4190](bug-4190-a-hold-trusted-credit-that-had-ended.md), and then passed 80,000.
+
+**Runs.** Its outside case was right three times of three, with no byte over.

@@ -11,3 +11,5 @@
 **Cost.** A stalled core's feed grows by the whole change, and it logs that when it returns. No format changes.
 
 **Test.** `TestWhatACoreHasReadEarlyMakesRoomForBulkWork`.
+
+**Runs.** Its outside case was right in its one run: the last packet came 2.8 s after the change.

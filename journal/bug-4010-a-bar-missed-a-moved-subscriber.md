@@ -11,3 +11,5 @@
 **Cost.** Such a replica may keep a lease that it does not need. No format changes.
 
 **Test.** `TestABarReachesASubscriberThatChangesHomesWhileALogStandsStill`, whose plane has never dealt with the new home.
+
+**Runs.** Its outside case was right in its one run: the last packet came 0.8 s after the bar.

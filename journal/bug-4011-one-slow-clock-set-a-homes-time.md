@@ -13,3 +13,5 @@
 **Cost.** A new message between siblings, once a second.
 
 **Tests.** `TestOneWrongClockBesideADeadNodeDoesNotSetTheTime`, and the promises `outvoted` and `goes_on` in `spec/calendar.pml`, which fail without their rules.
+
+**Runs.** Its outside case was right in its one run.

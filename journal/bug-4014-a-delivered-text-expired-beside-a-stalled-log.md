@@ -11,3 +11,5 @@
 **Cost.** One more small message, and up to one more command at the home, for each delivery. No format changes.
 
 **Test.** `TestATextIsReportedAsDeliveredWhileALogStandsStill`.
+
+**Runs.** Its outside case was right in its one run.

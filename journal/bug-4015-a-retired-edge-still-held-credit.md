@@ -7,3 +7,5 @@
 **Fix.** The home asks the topology whether the edge is marked. An edge that the leader's file does not have yet is not taken for retired. Only a leader's proposal changes, so holds of 0.8.0 are freed too, at any level.
 
 **Test.** The rig now retires an edge as `baton apply` does. `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` then failed with 6,424 bytes held, and passes with the fix.
+
+**Runs.** Its outside case was right in its one run.

@@ -16,6 +16,8 @@
 
 **Tests.** `TestWhatIsOpenAtASilentPhoneIsShownAsHeld`, and `TestASilentSourcesSliceIsShownAsHeld`, in which the UE can send just the balance less what is shown.
 
+**Runs.** Its outside case was right in its one run: all 60,000 bytes were shown.
+
 ## Why no time ends these holds
 
 The bytes are bounded: a flow of data stalls with 64 KiB unanswered, and a slice is half of the credit at most. The time is not, and this is why.

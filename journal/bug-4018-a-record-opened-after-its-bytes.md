@@ -14,3 +14,5 @@ The early record was the reverse: a silent phone's bytes were dated a whole read
 **Not shown.** A starved run once had 27 kB in a record that opened 11 s late. That is within a reading's length, and so fits this cause, but its record is lost and it was not played again.
 
 **Tests.** `TestARecordOpensBeforeTheBytesOfACountThatHasOvertakenItsReading` and `TestNoRecordOpensBeforeItsSession`.
+
+**Runs.** Its outside case was right in its one run.

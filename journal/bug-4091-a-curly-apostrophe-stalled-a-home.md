@@ -10,6 +10,8 @@
 
 **Tests.** `TestASegmentThatNoTableHasIsNotTriedInEach`, and `TestOnePassChoosesTheTablesThatTrialsWould`, which holds the choice to that of 0.8.0.
 
+**Runs.** Its outside case was right: the campaign took 1.1 s, with no election. Beside a simulation on the same four processors it took 2.1 s and the leader 150 MB. At ten times the size that was 23 s and 458 MB, with one election, no failed change, and a longest silence of 60 ms.
+
 ## The same mistake elsewhere (4191)
 
 A model read every path by which an application or a phone decides the work of an entry, and timed full requests of seven kinds of text to four kinds of receiver. Whole texts cost in proportion to their bytes. Three steps grew with what had been sent before:
