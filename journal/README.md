@@ -26,7 +26,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 - **Established calls come first under overload:** at [a shard](admission.md), at [anchors and gateways](transit-budgets.md), and at [an edge](calls-at-a-full-edge.md). [Signalling passes packets](priority-queue.md). [A slow anchor replica](bug-3002-a-slow-anchor-replica.md) can pass for a thin link.
 - **[A full table refuses](tables-that-refuse.md),** and forgets nothing that it has acknowledged.
 - **The federation grows under calls,** by versions of its [layout](layout.md) that move [subscribers](rehoming.md) and [addresses](reanchoring.md).
-- **[A level](levels.md) gates what is written in an upgrade.** [Old logs](old-logs.md) replay under their own rules, and the [code for old programs](deleting-the-code-for-old-programs.md) is gone.
+- **[A level](levels.md) gates what is written in an upgrade.** [Level 7](level-7.md) is the latest. [Old logs](old-logs.md) replay under their own rules, and the [code for old programs](deleting-the-code-for-old-programs.md) is gone.
 - **[A restore](api-restore.md) makes a new federation,** from a [sealed backup](sealed-backups.md).
 
 ## Speed and scale
