@@ -30,3 +30,9 @@ The time is the same within the spread. Edges have 2 to 4% more memory. Every bi
 A test of a known bug took any failed report for its bug. Each now names its symptoms, and fails on anything else.
 
 The tests play the main job, `edge-deaths` and `standard-staging`, with 25 UEs for each processor and calls that pause. The first version failed on any broken promise. With three runs at once on three processors that also compiled, all six runs broke `atomic_handover` or `revocation` by waiting over 5 s, which judges the machine. So the report now counts such violations apart, and the test takes only those for bug 89. Two of the six also broke `usage_exactly_once`, one with 775 bytes billed and not delivered. Those still fail it.
+
+A model second reader found that excuse far wider than its reason: a bar that never took effect, or a UE that was never served again, was "only late" too, and a late action hid an overdraft. A violation is now late only if it ended within 15 s and nothing else was wrong with it. The test takes it for bug 89 only if the lab's own phones ran late.
+
+## Trusting an S-CSCF
+
+Any listed S-CSCF can get any subscriber's IMS vectors. The argument was that an I-CSCF may choose any, and tells the HSS nothing. A model second reader let it stand as a limit that every HSS has, but not as an impossibility: an HSS could offer each subscriber only some S-CSCFs. The reader also found the trust wider than the manual said, since a challenge takes the registration too. The manual now says so.

@@ -71,7 +71,7 @@
 //
 // # How each promise is judged
 //
-// `promises.NAME` has `checked`, `violations` and up to five `examples`. `late` counts the violations that only miss a deadline of 5 s.
+// `promises.NAME` has `checked`, `violations` and up to five `examples`. `late` counts the violations that only miss a deadline of 5 s, and end within 15.
 // With `checked` 0, the run did not put that promise to the
 // test, and the summary says so. A run in which no phone attached fails. An upper bound on `attach_ms` or `reshape_s` fails if an
 // attach was unanswered, or a reshape unfinished. An upper bound on a quantile fails if it has no sample.

@@ -12,6 +12,12 @@ import (
 // limbo is how long a phone in mid-handover may go unserved by a working core that ought to serve it.
 const limbo = 5 * time.Second
 
+// isOnlyLate tells a wait that missed its deadline, and ended, from one that might never have.
+func (l *life) isOnlyLate(wait period) bool {
+	const longest = 15 * time.Second
+	return wait.length() <= longest && wait.Until < l.world.finish
+}
+
 // judgeMoves counts the moves that the phone had to make, and how they ended.
 func (l *life) judgeMoves() {
 	for move := range l.each(history.Move) {
@@ -132,7 +138,9 @@ func (l *life) judgeHandovers() {
 		case t.lost && entitled && right.Until >= t.Until && t.length() < session.AddressLifetime:
 			l.fail(promise, t.From, "its session was lost on leaving %s", from)
 		case stuck.length() > limbo:
-			promise.Late++
+			if l.isOnlyLate(stuck) {
+				promise.Late++
+			}
 			l.fail(promise, stuck.From, "after it left %s, nobody served it for %v although its owner was working and covered it", from, stuck.length())
 		}
 	}

@@ -22,12 +22,27 @@ func (l *life) judgeRevocation() {
 		if a.Answered == forever || l.Silent || len(l.owners) == 0 {
 			continue
 		}
-		// An action is one case, however many ways it fails.
-		if !l.judgeDelay(a) && !l.judgeService(a) && a.Kind == history.Credit {
-			l.judgeSpending(a)
-		} else if a.Kind == history.Credit {
-			l.overspend(a)
+		promise := &l.out.Promises.Revocation
+		failed, mild := l.judgeDelay(a)
+		counted := *promise
+		l.judgeUse(a)
+		if failed { // an action is one case, however many ways it fails
+			if mild && promise.Violations == counted.Violations {
+				counted.Late++
+			}
+			*promise = counted
 		}
+	}
+}
+
+// judgeUse judges what was carried under an action.
+func (l *life) judgeUse(a *history.Action) {
+	switch failed := l.judgeService(a); {
+	case a.Kind != history.Credit:
+	case failed:
+		l.overspend(a)
+	default:
+		l.judgeSpending(a)
 	}
 }
 
@@ -69,7 +84,7 @@ func (l *life) effect(a *history.Action, byEnd bool) mono.Time {
 // committed it before it answered, so the time is counted from the answer.
 //
 // A bar must also deregister a standard UE. Only that may wait for the end of an emergency, whose call it would drop.
-func (l *life) judgeDelay(a *history.Action) (failed bool) {
+func (l *life) judgeDelay(a *history.Action) (failed, mild bool) {
 	promise := &l.out.Promises.Revocation
 	enforced, effect := l.effect(a, false), l.effect(a, a.Kind == history.Revoke && l.standard())
 	reachable := l.owned(period{a.Requested, effect}, func(r *reach) periods { return r.sure })
@@ -81,13 +96,12 @@ func (l *life) judgeDelay(a *history.Action) (failed bool) {
 	}
 	failed = overdue.length() > revocationLimit
 	if failed {
-		promise.Late++
 		l.fail(promise, overdue.Until, "the %v of %.3f s had not taken effect after %v with its owner in reach", a.Kind, seconds(a.Requested), overdue.length())
 	}
 	if failed || reachable.spans(period{a.Requested, effect}) {
 		l.out.Revocation.Add(effect.Sub(a.Requested))
 	}
-	return failed
+	return failed, l.isOnlyLate(overdue)
 }
 
 // under lists the packets that were surely carried under an action, before the next of its kind.
