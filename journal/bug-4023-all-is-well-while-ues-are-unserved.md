@@ -10,7 +10,9 @@
 
 A lost gNB is a trouble only while its edge has UEs. Calling every absent gNB one would have made `status` fail from `baton init` until the last mast was built.
 
-**Cost.** Three fields of level 7. Before `finalise`, only an edge that has UEs and no gNB at all is noticed. A forgotten UE that is switched off keeps the trouble on show for about an hour.
+**Cost.** Three fields of level 7. Before `finalise`, only an edge that has UEs and no gNB at all is noticed.
+
+**What the fix broke (4262).** A model tester moved the UEs to another edge during the reboot. They never answered under their old names, so the alert fired for an hour while they were served. A UE now counts only until its sixth page since a gNB set up, or while the edge has no gNB: `TestAForgottenUEThatNeverAnswersSoonCountsNoMore`.
 
 **Left.** The console's tile of drops counts what anchors saw in a minute, and its list has the histories of 15 minutes, so they can differ. A takeover forgets which of the UEs that are being paged were forgotten.
 

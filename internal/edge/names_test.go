@@ -197,3 +197,17 @@ func TestAUEThatIsDeletedInAFailedXnHandoverIsSoonTold(t *testing.T) {
 	r.change(p, admin.Change{Action: admin.Delete})
 	r.Await(5*second, "the UE is told", func() bool { return !p.Registered() })
 }
+
+// Bug 4262.
+func TestAForgottenUEThatNeverAnswersSoonCountsNoMore(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sleep(p)
+	r.a1.deaf = true
+	r.killWithItsMachine(func() {})
+	for _, want := range []int{1, 0} {
+		r.wait(2 * second)
+		r.require(r.a.Status().Forgotten == want, "it counts %d, and not %d", r.a.Status().Forgotten, want)
+		r.wait(30 * second)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"net/netip"
+	"slices"
 
 	"baton/internal/edge/n2"
 )
@@ -14,7 +15,7 @@ type Status struct {
 	Registered int // UEs
 	Connected  int // of those, the ones that are not idle
 	Sessions   int // PDU sessions
-	Forgotten  int // UEs whose records it has lost, and that have answered no page
+	Forgotten  int // UEs whose records it has lost, and that it still expects to answer a page
 	Refusal    *Refusal
 	Counters   Counters
 }
@@ -38,6 +39,9 @@ type Refusal struct {
 	Why     string
 }
 
+// lastHopefulWait follows a UE's fifth page. One that misses the next too is switched off, or served elsewhere.
+const lastHopefulWait = firstSearchWait << 5
+
 // Status returns the edge's status. Its counts of connections and sessions are those of the last Flush.
 func (e *Edge) Status() Status {
 	s := Status{Registered: len(e.residents) + e.proxy.Unrestored(), Connected: e.census.connected, Sessions: e.census.sessions, Refusal: e.refusal, Counters: e.counters}
@@ -47,8 +51,9 @@ func (e *Edge) Status() Status {
 			calls[u.conn.gnb]++
 		}
 	}
+	hasGNB := slices.ContainsFunc(e.gnbs, func(g *gnb) bool { return g.association != nil })
 	for _, u := range e.search.all {
-		if u.forgotten && !u.answered {
+		if u.forgotten && !u.answered && (!hasGNB || u.wait <= lastHopefulWait) {
 			s.Forgotten++
 		}
 	}

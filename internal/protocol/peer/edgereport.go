@@ -30,7 +30,7 @@ type EdgeReport struct {
 // EdgeLosses is empty until an upgrade to level 7 is finalised.
 type EdgeLosses struct {
 	LostGNBs  []uint32 `json:"lost_gnbs,omitempty" doc:"The gNBs that have been connected, and are not now"`
-	Forgotten int      `json:"forgotten,omitempty" doc:"UEs whose sessions it has lost with its memory, and that have answered no page"`
+	Forgotten int      `json:"forgotten,omitempty" doc:"UEs whose sessions it has lost with its memory, and that it still expects to answer a page"`
 	Faulty    bool     `json:"faulty,omitempty" doc:"The refusal is a fault of its own machine"`
 }
 
@@ -136,7 +136,7 @@ func (r *EdgeReport) Impairments() (found []string) {
 		found = append(found, "has no gNB, so its UEs have no service; check the gNBs and their links")
 	}
 	if r.Forgotten > 0 {
-		found = append(found, fmt.Sprintf("has forgotten its UEs, and %d have yet to answer a page; those cannot be reached", r.Forgotten))
+		found = append(found, fmt.Sprintf("has forgotten its UEs, and %d have yet to answer a page", r.Forgotten))
 	}
 	if r.Faulty {
 		found = append(found, "has a fault: "+r.Refusal)
