@@ -22,3 +22,9 @@ The default pool is a /10, and private space has only five of those. The old fed
 **Cost.** The operator has two more prefixes to route after such a restore. Going back to a range that has just been left is allowed, since each address then returns to the session that had it.
 
 **Tests.** `TestARestoreGivesOutNoIMSAddressOfAForerunner`, `TestAChangeOfRangesGivesOutNoAddressThatAPhoneMayHold`.
+
+## What the fix broke (4259, 4261)
+
+A model tester who read the change found that the chosen ranges could hold the gNBs, which `File.machines` does not list. A gateway on the edge's machine then routed their packets to itself, and no UE had service (4259). The choice now avoids every edge, gNB and Diameter address: `TestChosenRangesHoldNoGNB`. The file's own check is not widened, since stored files must still open.
+
+Ranges that `init` has chosen look like an operator's, so the next restore refuses, and says what to give (4261, open). Telling them apart needs a key in the file.

@@ -15,3 +15,7 @@
 **Left.** An application that gives the API such segments in separate requests can still have them delivered in two widths. Each is labelled truly, and Kannel garbles the text. Giving every segment as `utf16` avoids it.
 
 **Tests.** `TestAClientGetsSegmentsInCodingsThatItCanJoin`, and `TestSegmentsThatComeApartShareACoding` for what is left.
+
+## A page's end (4260)
+
+A model tester who read the change garbled one text of 200 with a backlog: the end of a page of 500 letters fell within it. A text that a page's end cuts now waits for the next page: `TestAPagesEndCutsNoLongText`.

@@ -9,3 +9,5 @@
 **Left.** The texts of that one request may have been saved, and SMPP has no answer for that, nor a mark for a repeat. They can still come twice, as the manual says. Taking a like text for a repeat would lose real ones.
 
 **Test.** `TestASubmitBehindAStuckRequestIsRefusedForNow`.
+
+Its outside case then delivered 11 texts of 10, where it had delivered 20. So it still fails, and the bug is open.

@@ -196,6 +196,9 @@ func (f *File) ChooseIMSRanges() bool {
 	for _, p := range f.machines() {
 		private.RemovePrefix(p)
 	}
+	for _, a := range f.accessAddresses() {
+		private.Remove(a)
+	}
 	free, _ := private.IPSet() // every range is valid
 	inPools, _ := pools.IPSet()
 	ranges, bits := inPools.Ranges(), 32
@@ -208,6 +211,28 @@ func (f *File) ChooseIMSRanges() bool {
 		f.Access.IMS.Addresses, f.Access.IMS.EmergencyAddresses = &ims, &sos
 	}
 	return ok
+}
+
+// accessAddresses returns those of the edges, the gNBs and the Diameter links.
+func (f *File) accessAddresses() (all []netip.Addr) {
+	for _, c := range f.Cores {
+		if e := c.Edge; e != nil {
+			all = append(all, e.N2.Addr(), e.N3.Addr())
+			if e.Address != nil {
+				all = append(all, e.Address.Addr())
+			}
+			for _, g := range e.GNBs {
+				all = append(all, g.Address, g.Tunnel().Addr())
+			}
+		}
+	}
+	for _, l := range f.Access.IMS.Diameter.Listen {
+		all = append(all, l.At.Addr())
+	}
+	for _, p := range f.Access.IMS.Diameter.Peers {
+		all = append(all, p.Address)
+	}
+	return slices.DeleteFunc(all, func(a netip.Addr) bool { return !a.Is4() })
 }
 
 // Source is an allocated address from which another was derived for some time.

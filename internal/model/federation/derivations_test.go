@@ -3,6 +3,7 @@ package federation_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,5 +72,22 @@ func TestFormerRangesOutlastTheFilesSaving(t *testing.T) {
 		if got, ok := read.AddressAt(session.SOS, allocated, changed.Add(after)); !ok || got.String() != want {
 			t.Errorf("after %v the address is %v, and not %s, by\n%s", after, got, want, text)
 		}
+	}
+}
+
+// Bug 4259. The gateway would route a gNB's packets to a phone.
+func TestChosenRangesHoldNoGNB(t *testing.T) {
+	f := savedAndLoaded(t, withIMS).Clone()
+	edge := f.Cores[slices.IndexFunc(f.Cores, func(c federation.Core) bool { return c.Edge != nil })].Edge
+	for range 2 {
+		if !f.ChooseIMSRanges() {
+			t.Fatal("no ranges are free")
+		}
+		for _, p := range []*netip.Prefix{f.Access.IMS.Addresses, f.Access.IMS.EmergencyAddresses} {
+			if p.Contains(edge.GNBs[0].Address) {
+				t.Errorf("%v has the gNB", p)
+			}
+		}
+		edge.GNBs[0].Address = f.Access.IMS.Addresses.Addr().Next()
 	}
 }

@@ -64,6 +64,7 @@ func (c *session) deliver(ctx context.Context) error {
 		}
 		at.readAt = time.Now()
 		c.awaitSubmits(letters)
+		letters = wholeTexts(letters)
 		wide := widened(letters)
 		for i := range letters {
 			for _, m := range messagesOf(&letters[i], wide) {

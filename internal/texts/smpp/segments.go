@@ -1,6 +1,7 @@
 package smpp
 
 import (
+	"cmp"
 	"strings"
 	"unicode"
 
@@ -40,6 +41,21 @@ func letterOf(l *model.Letter) text.Letter {
 	letter, _ := text.SegmentOf(new(l.Segment.Part(l.Text)), l.Segment.LongReference) // the home took it only because it fits
 	letter.Flash = l.Flash
 	return letter
+}
+
+// wholeTexts leaves to the next page a long text that the end of this one has cut, unless the page has nothing else.
+func wholeTexts(page []model.Letter) []model.Letter {
+	if len(page) == 0 {
+		return page
+	}
+	last, end := &page[len(page)-1], len(page)
+	if last.Segment == nil || last.Segment.Number == last.Segment.Count {
+		return page
+	}
+	for end > 0 && page[end-1].Segment != nil && longTextOf(&page[end-1]) == longTextOf(last) {
+		end--
+	}
+	return page[:cmp.Or(end, len(page))]
 }
 
 // widened returns the long texts of a page that need UCS-2, though their sender did not use it.
