@@ -24,6 +24,8 @@ The bytes are bounded: a flow of data stalls with 64 KiB unanswered, and a slice
 
 Take two runs. In one the receiver lost its power before the packets came. In the other it took them and then lost its cover, and reports them a day later. Until then every core, the sender and the home have the same inputs in both.
 Delivered bytes must be billed, so to free the credit at any time is an overdraft in the second run. To free it and never bill those bytes breaks the other promise.
-The same holds for a cut-off core or edge in the receiver's place. What ends such a hold is a word from outside: the silent party's, its retirement ([4015](bug-4015-a-retired-edge-still-held-credit.md)), or a new balance.
+The same holds for a cut-off core or edge in the receiver's place. What ends such a hold is a word from outside: the silent party's, the end of a receiver's session, a retirement ([4015](bug-4015-a-retired-edge-still-held-credit.md)), or a new balance, except on a month or a bundle.
+
+A second model read this, and found it sound only while bills are made at the receiving phone and nothing is written off. Both are choices of design.
 
 This does not reach [999](bug-999-credit-is-held-after-a-rescue.md), whose receiver lives and could be asked. That stays open.

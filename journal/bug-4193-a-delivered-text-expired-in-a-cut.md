@@ -19,6 +19,7 @@
 **Left.**
 
 - A new leader does not know of a core that the phone has left, or whose session has been parked. That text is still `expired`.
+- A model tester showed that a text is still `expired` if its answer waits at an edge that is cut off from its core (4199). The home goes only by the core. That is open, and 0.8.0 has it too.
 - An acknowledgement that the radio loses looks like a text that the radio lost, at every core.
 - A UE's own SMS looks refused if a cut of 20 s loses the home's answer. The edge has the same inputs whether the SMS or its answer was lost, and the UE's timer makes a failure of silence too. The refusal is a temporary one, and the home recognises the repeat.
 - A UE that registers afresh during the cut gets an SMS again, since it does not say what it has had. So did one that was rescued from the cut, in one run of the widest outside case. That was not fixed.

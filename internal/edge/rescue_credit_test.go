@@ -3,6 +3,7 @@ package edge_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -90,4 +91,34 @@ func TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit(t *testing.T) {
 			r.require(home.BalanceBytes >= 0 && home.BalanceBytes-int64(home.HeldBytes) < largeBytes, "its balance ends at %d, with %d held, after %d sessions", home.BalanceBytes, home.HeldBytes, p.Sessions)
 		})
 	}
+}
+
+// Bug 4198.
+func TestANewBalanceIsHeldAtASecondRescueWhileTheFirstIsUnsettled(t *testing.T) {
+	const topUp = 1000
+	r := newRigOfThree(t)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 200_000})[0], r.a1)
+	r.change(p, admin.Change{Action: admin.AddBundle, Bytes: 10_000, Key: "bundle", ExpiresUnix: 1 << 33})
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	r.wait(5 * second)
+	r.cutOffWithCore()
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(5 * second)
+	r.change(p, admin.Change{Action: admin.SetBalance, Bytes: 300_000})
+	r.announce(r.b, r.c1.site, 0, time.Minute, 10*second)
+	r.wait(5 * second)
+	first, rescuer := r.Drop, r.Topology.Node(r.b.id).Address
+	itsCore := r.Topology.Node(r.Topology.CoreOfEdge(r.b.id).Shard(0).Node(0)).Address
+	r.Drop = func(from, to netip.AddrPort) bool {
+		return first(from, to) || (from == rescuer || from == itsCore) != (to == rescuer || to == itsCore)
+	}
+	p.Camp(r.c1.GNB)
+	r.sendUp(p, false)
+	r.wait(10 * second)
+	r.require(r.atHome(p).Session.Owner == home, "it has not been rescued again: %v, %+v", p, r.atHome(p).Session)
+	r.change(p, admin.Change{Action: admin.TopUp, Bytes: topUp, Key: "a"})
+	account := r.atHome(p)
+	usable := account.BalanceBytes - int64(account.HeldBytes)
+	r.require(p.Sessions == 1 && usable == topUp, "it may use %d bytes, after %d sessions", usable, p.Sessions)
 }

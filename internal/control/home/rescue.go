@@ -32,6 +32,8 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	if h == nil || h.credit != sub.creditVersion {
 		h = &hold{row: l.row, session: l.id, credit: sub.creditVersion, ending: rescued}
 		hs.beginNow(h)
+	} else if hs.AtLevel(level.V7) { // credit that has ended since the last rescue pays for none of what is added now
+		h.guess, h.covered, h.ended = h.guess-min(h.covered, h.guess), 0, momentOf(sub.terms(), hs.agreedUnixMs)
 	}
 	cores := []session.ShardID{l.owner, l.grant.Target, l.spare.Target}
 	for _, r := range hs.feeds.silentCores(l, displaced) {
