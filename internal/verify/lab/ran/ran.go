@@ -113,6 +113,7 @@ type packetStamp struct {
 
 // New returns a RAN with no UEs. Its gNBs keep dialling their edges until ctx ends.
 func New(ctx context.Context, cfg Config, observer Observer) *RAN {
+	cfg.N3.SendLate() // or a gNB that is paused would lose its answers to Echo Requests
 	t := cfg.Topology
 	r := &RAN{
 		Config: cfg, observer: observer, inbox: make(chan message, waitingMessages),
