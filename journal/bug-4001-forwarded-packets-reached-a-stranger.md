@@ -11,3 +11,5 @@
 **Fix.** The target remembers nothing, and uses the ordinary tunnel of the gNB that has the UE now. A forwarding tunnel gets only end markers and numbered packets, and only at the address that it came with. From level 7 the packet is also [counted where it is sent](packets-that-are-handed-back.md), which has the options and the cost.
 
 **Tests.** `TestForwardedPacketsFollowTheirUEThroughAnXnHandover`, `TestNobodyPaysForAForwardedPacketThatItsTargetLoses` and `TestARepeatedErrorIndicationDoublesNoForwardedPacket`. `TestACallOutlivesAKillOfEitherEdgeInMidHandover` no longer allows a bill for ten lost packets. The lab, the rig and the test of a pair on a link now take a forwarded packet for delivered only when it arrives.
+
+**Runs.** The outside cases of 4001 and 4004 were right four times of four.

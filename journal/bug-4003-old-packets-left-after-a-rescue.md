@@ -23,3 +23,9 @@
 **What is left.** A member can be paused between its last look and its system call, and N3 has no fence. That piece then reaches a gNB which the UE has left. The UE does not hear it. An expired packet stays billed if its gNB answers no Echo, or an edge with no mirror is killed before its next turn is saved.
 
 **Tests.** `TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired`, `TestPacketsThatHaveExpiredComeOffEveryBill` and `TestDataThatReachesTheOldGNBLateIsNeitherHeardNorBilled`.
+
+**Runs.** The outside case was right four times of four. [Starved runs](starved-edges-and-their-bills.md) have their own page.
+
+## A socket dropped billed packets without a word (4111)
+
+Found while tracing [a failed run of 4005's case](bug-4005-answers-died-with-their-turn.md#runs). A socket throws away a batch that it has held for a second, which happens if its process is paused just before the system call. An edge's packets in such a batch stayed billed, unless an Echo Request was lost with them. The courier now treats them as expired. So only a pause of under a second there can still send a late piece. `TestACourierTellsOfTheLabelledDatagramsThatItsSocketHasHeldTooLong` shows it.

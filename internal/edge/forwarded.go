@@ -38,7 +38,7 @@ func (e *Edge) deliverForwarded(u *ue, note *forwardedNote) {
 		return
 	}
 	isOpen := slices.Contains(c.forwards, n2.Tunnel{Addr: c.gnb.tunnel.Addr(), TEID: note.teid})
-	if packet := session.Packet(m.Payload); m.Type == gtpu.GPDU && !(m.Numbered && isOpen) && packet.Valid() {
+	if packet := session.Packet(m.Payload); m.Type == gtpu.GPDU && (!m.Numbered || !isOpen) && packet.Valid() {
 		for n := range u.sessions.where(func(s *pduSession) bool { return s.exists() && s.address == packet.Destination() }).All() {
 			if e.deliverAsNew(c, n, n2.QFI(m.QFI) == n2.VoiceFlow, packet) {
 				return

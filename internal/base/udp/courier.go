@@ -32,6 +32,7 @@ type Courier struct {
 	sending sync.Mutex // guards the rest, and the sockets' batches
 	first   Outbox     // a view of outbox, with the same memory and batch
 	second  Conn       // and one of conn
+	sent    piece
 }
 
 // load is one turn's.
@@ -53,6 +54,7 @@ func NewCourier(o *Outbox, c *Conn) *Courier {
 	k.first = Outbox{Conn: &Conn{fd: o.fd, out: o.out}, head: o.head}
 	k.second.fd, k.second.out = c.fd, c.out
 	o.courier, c.courier = k, k
+	o.out.onStale = func(firstRun int) { k.expire(firstRun + 1) }
 	go func() {
 		for range k.bell {
 			k.Finish()
@@ -159,18 +161,32 @@ func (k *Courier) Expired() []Label {
 	return all
 }
 
+// sendUpTo also tells of those that the socket drops, if a pause comes between the look at the time and its system call.
 func (k *Courier) sendUpTo(l *load, end uint32, w Witness) {
+	k.sent = piece{l.turn, end, w}
 	if l.expiresAt != 0 && k.first.head.done < end && mono.Now() >= l.expiresAt {
-		k.queueing.Lock()
-		before := len(k.expired)
-		k.expired = k.first.dropLabelled(k.expired, end)
-		dropped := len(k.expired) - before
-		k.queueing.Unlock()
-		if dropped > 0 && w != nil {
-			w.Expired(l.turn, dropped)
-		}
+		k.expire(0)
 	}
 	k.first.sendUpTo(end)
+}
+
+// piece is the part of a load that is being sent.
+type piece struct {
+	turn    uint64
+	end     uint32
+	witness Witness // or nil
+}
+
+// expire drops the piece's labelled datagrams whose runs are at least so high: see dropLabelled.
+func (k *Courier) expire(leastRun int) {
+	k.queueing.Lock()
+	before := len(k.expired)
+	k.expired = k.first.dropLabelled(k.expired, k.sent.end, leastRun)
+	dropped := len(k.expired) - before
+	k.queueing.Unlock()
+	if dropped > 0 && k.sent.witness != nil {
+		k.sent.witness.Expired(k.sent.turn, dropped)
+	}
 }
 
 // noteDeparture precedes the system call, so that a pause never makes a datagram seem to have left later than it did.
@@ -227,7 +243,7 @@ func (k *Courier) Close() (unsent bool) {
 	k.queueing.Lock()
 	defer k.queueing.Unlock()
 	unsent, k.queue = len(k.queue) > 0, nil
-	k.outbox.courier, k.conn.courier, k.conn.held = nil, nil, held{}
+	k.outbox.courier, k.conn.courier, k.conn.held, k.outbox.out.onStale = nil, nil, held{}, nil
 	return unsent
 }
 

@@ -176,3 +176,25 @@ func TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired(t *testing.T) {
 		t.Errorf("%v have come, and %v have expired", heard, expired)
 	}
 }
+
+// Bug 4111. The process is paused once the datagram is in the socket's batch.
+func TestACourierTellsOfTheLabelledDatagramsThatItsSocketHasHeldTooLong(t *testing.T) {
+	receiver := loopback(t)
+	first := NewOutbox(loopback(t), nil, nil, func() {})
+	courier := NewCourier(first, loopback(t))
+	defer courier.Close()
+	first.out.markOf = func(data []byte) Mark {
+		if data[0] == 1 {
+			first.out.queuedAt = time.Now().Add(-2 * heldAtMost)
+		}
+		return MarkNone
+	}
+	for turn := range uint64(3) {
+		first.SendLabelled(receiver.local, []byte{byte(turn)}, Label{7, turn})
+		courier.Take(turn, nil)
+	}
+	courier.Finish()
+	if heard, expired := gather(t, receiver, 2), courier.Expired(); len(heard) != 2 || !slices.Equal(expired, []Label{{7, 1}}) {
+		t.Errorf("%v have come, and %v have expired", heard, expired)
+	}
+}

@@ -184,11 +184,12 @@ func (o *Outbox) sendUpTo(end uint32) {
 	o.head.done = end
 }
 
-// dropLabelled keeps sendUpTo from sending those whose Labels do not begin with zero, and appends those Labels.
-func (o *Outbox) dropLabelled(dropped []Label, end uint32) []Label {
+// dropLabelled keeps sendUpTo from sending those whose Labels do not begin with zero, and appends those Labels. It leaves the entries
+// of earlier runs, of which the first is that of an entry in no batch.
+func (o *Outbox) dropLabelled(dropped []Label, end uint32, leastRun int) []Label {
 	for at := o.head.done; at < end; {
 		entry, next := o.entryAt(at)
-		if label := labelOf(entry); label[0] != 0 && native.Uint16(entry[portAt:]) != 0 {
+		if label := labelOf(entry); label[0] != 0 && native.Uint16(entry[portAt:]) != 0 && int(native.Uint16(entry[runAt:])) >= leastRun {
 			native.PutUint16(entry[portAt:], 0)
 			dropped = append(dropped, label)
 		}

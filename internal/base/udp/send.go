@@ -25,6 +25,9 @@ const (
 // datagrams of one size and mark form a run, which crosses the kernel's stack once (UDP
 // GSO). The last datagram of a run may be shorter.
 type transmitter struct {
+	sendsLate bool
+	onStale   func(firstRun int) // or nil. It precedes the dropping of that run and all later ones.
+
 	data     []byte // the copies that Send has made
 	count    int
 	bytes    int
@@ -172,7 +175,8 @@ func (c *Conn) Flush() {
 	}
 	t := c.out
 	c.testPaths()
-	for next := 0; next < t.count && !t.stale(); {
+	next := 0
+	for next < t.count && !t.stale() {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
 			uintptr(unsafe.Pointer(&t.messages[next])), uintptr(t.count-next), 0, 0, 0)
 		if errno != 0 {
@@ -184,11 +188,17 @@ func (c *Conn) Flush() {
 			t.sent += uint64(t.runs[next].datagrams)
 		}
 	}
+	if next < t.count && t.onStale != nil {
+		t.onStale(next)
+	}
 	c.Discard()
 }
 
+// SendLate has Flush send what it has held, however long that was.
+func (c *Conn) SendLate() { c.out.sendsLate = true }
+
 // stale precedes each system call that sends.
-func (t *transmitter) stale() bool { return time.Since(t.queuedAt) > heldAtMost }
+func (t *transmitter) stale() bool { return !t.sendsLate && time.Since(t.queuedAt) > heldAtMost }
 
 // Discard implements Socket.
 func (c *Conn) Discard() {

@@ -1,0 +1,19 @@
+# Starved edges and their bills, after the rule of doubt
+
+`bench/thief.py --share 0.5 --pause 50-1300` paused each member of every edge, which makes over a hundred takeovers in a run. The scenarios were scaled to 1,500 and 2,000 UEs, on four processors of a crowded machine, and their bounds on time were left out. Nearly all calls dropped. Each row is one run, in the order in which they were played, and the code changed between them.
+
+| scenario, seed | billed, not delivered | delivered, not billed | other promises |
+|---|---|---|---|
+| `standard-staging`, 41001 and 41002 | 0 | 0 | Held |
+| `edge-deaths`, 41001 | 0 | 452 kB | Held, but 1,970 sessions were lost |
+| `standard-staging`, 41003 | 0 | 2,200 bytes: bug 4106, since fixed | Held |
+| `edge-deaths`, 41002 | 0 | 263 kB | `single_owner` 7 and `stale_rejected` 10: bug 4110, since fixed. `atomic_handover` 75. |
+| `edge-deaths`, 41003 | 0 | 0 | Held |
+| `standard-staging`, 41004, on three processors beside other runs | 0 | 21 kB | `revocation` 5 and `atomic_handover` 1 |
+| `edge-deaths`, 41004, likewise | 0 | 197 kB | `revocation` 5 |
+
+Four more runs moved 800 UEs four times, half of them conditionally, with 320 calls. None billed too much or broke a fence. Two had exact bills. One with pauses of 200 to 400 ms lacked five frames, and one that paused nodes and gNBs too lacked 27. Four runs of 115 UEs beside twelve busy loops had exact bills, and missed deadlines. A fifth found [a crash](bug-4108-an-idle-ue-crashed-its-edge.md).
+
+**What was traced.** In `edge-deaths` 41001 the scenario killed the only member that had the records, since the pauses leave an edge with no mirror for much of the time. The edge began afresh, which fits the unbilled last half second of a dead edge. In 41002 two edges began afresh too. Its 75 UEs were idle, and the one that was read was never served again after its edge had begun afresh.
+
+**What was not.** The last two runs, and the 32 frames. Their lab was up to 100 ms late, and one session of `standard-staging` was lost in a handover. The `revocation` that was read is of bars that took 5 to 13 s, as in bug 89. The short bills may be takeovers' last pieces, or Echo Requests that a paused process's socket dropped. So no run billed a byte too many, but starved edges still leave some unbilled, and bug 2524 stays open. Five seeds of each were not played on the final code.
