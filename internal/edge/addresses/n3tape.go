@@ -57,10 +57,10 @@ const (
 
 // openN3Tape uses the part of a file that follows N2's tape.
 func openN3Tape(file int, n3 *udp.Conn) (*N3Tape, error) {
-	if err := unix.Ftruncate(file, 2*sideBytes+2*int64(memberBytes)); err != nil {
+	if err := unix.Ftruncate(file, tapeBytes+2*int64(memberBytes)); err != nil {
 		return nil, err
 	}
-	memory, err := unix.Mmap(file, 2*sideBytes, 2*memberBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(file, tapeBytes, 2*memberBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ func TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead(t *testing.T) {
 	expect(first)
 	answer(1, first.N3Tape.ReadPriority)
 	answer(2, first.N3.ReadPriority)
+	tags := slices.Repeat([]byte{0xee}, tapeBytes-tagsAt-tagsHeader) // bug 4112: they share a file
+	first.SetTags(tags)
 	second.N3Tape.Resume(1)
 	expect(second, 1, 2)
 	expect(second)
@@ -57,4 +59,7 @@ func TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead(t *testing.T) {
 	third := open(t, c)
 	third.N3Tape.Resume(1) // in the place of the second, which was killed
 	expect(third, 4, 5, 3)
+	if !slices.Equal(third.tape.tags(), tags) {
+		t.Error("the associations' tags have changed")
+	}
 }
