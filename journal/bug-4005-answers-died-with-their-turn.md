@@ -16,3 +16,11 @@ Each member then moves a trace of each answer, refusal and forwarded packet to a
 **Cost.** Half a megabyte of shared memory for each member, and what its batches touch. It works only where the members share their sockets. On a link the answers are lost with the machine, and their packets go unbilled.
 
 **Tests.** `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead`, `TestAnswersThatAPredecessorHasReadStillProveTheirPackets` and `TestAForwardedPacketThatAPredecessorHasReadIsNotBilled`.
+
+## Runs
+
+The outside case was right once, and then wrong in one run of three, and in about two of three when three ran at once on three processors. Up to 30 frames of each call were unbilled.
+
+**A wrong guess.** Only the first few answers were missing, so the lab's gNB was blamed: its socket drops what it has held for a second. That was mended, and led to [4111](bug-4003-old-packets-left-after-a-rescue.md#a-socket-dropped-billed-packets-without-a-word-4111), but four runs of six still failed.
+
+**The cause (4112).** Prints showed the answers on the tape, and a successor that was given none. The fix of 4040 had meanwhile put the associations' tags in the same bytes of the same file, so each garbled the other. The tape now begins after them, and its test sets the tags too. The case was then right six times of six, three at once. It had passed by luck in between, whenever no pause struck inside the turn.

@@ -17,4 +17,11 @@ It also read these, of other changes:
 | 76e7d802 | Slightly wider. It could hide two takeovers by one member, though not their taking turns. |
 | 3717676c | No wider. |
 
-Nobody else has yet read the commit that lets a later limit on Echo leave its trial unbilled.
+Another model second reader read the rest:
+
+| what | verdict | since |
+|---|---|---|
+| 71df300e | Wider. Its reason holds, but its test no longer checked the uplink's bill. | It does again. |
+| 80 ms of a cut stay billed | Only a choice, which no known issue listed. | Bug 3144 stays open for it. |
+| A cancel that the target reads first; the longer record of a gNB | The argument holds, and 0.8.0 reads the record. | |
+| `handbacks.pml` | It never loses or repeats a packet between the gNB and the source. A loss there breaks `only_delivered`, and a repeat is heard twice. | The loss is the limit of a loss on N3 that spares the Echo Requests. The repeat is bug 4113, which is open. |

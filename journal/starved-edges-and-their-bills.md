@@ -16,4 +16,4 @@ Four more runs moved 800 UEs four times, half of them conditionally, with 320 ca
 
 **What was traced.** In `edge-deaths` 41001 the scenario killed the only member that had the records, since the pauses leave an edge with no mirror for much of the time. The edge began afresh, which fits the unbilled last half second of a dead edge. In 41002 two edges began afresh too. Its 75 UEs were idle, and the one that was read was never served again after its edge had begun afresh.
 
-**What was not.** The last two runs, and the 32 frames. Their lab was up to 100 ms late, and one session of `standard-staging` was lost in a handover. The `revocation` that was read is of bars that took 5 to 13 s, as in bug 89. The short bills may be takeovers' last pieces, or Echo Requests that a paused process's socket dropped. So no run billed a byte too many, but starved edges still leave some unbilled, and bug 2524 stays open. Five seeds of each were not played on the final code.
+**What was not.** The last two runs, and the 32 frames. Their lab was up to 100 ms late, and one session of `standard-staging` was lost in a handover. The `revocation` that was read is of bars that took 5 to 13 s, as in bug 89. Bug 4112 spoilt the tape of answers in the runs from `edge-deaths` 41002 on, which could explain their short bills. So could takeovers' last pieces, or Echo Requests that a paused process's socket dropped. So no run billed a byte too many, but starved edges still leave some unbilled, and bug 2524 stays open. Five seeds of each were not played on the final code.

@@ -266,3 +266,24 @@ func TestAPacketThatHasExpiredIsNotBilledThoughItsMemberIsLost(t *testing.T) {
 		r.require(len(p.down.heard) == 2, "it has heard %d packets", len(p.down.heard))
 	}
 }
+
+// The network repeats each datagram that the old gNB forwards. Nothing in it tells a copy from a second packet with the same bytes.
+func TestAForwardedPacketThatN3RepeatsIsHeardOnce(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	flush := r.buffer(p, r.a1, 4)
+	r.a1.repeats = true
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.a1.wakesAt = r.Now().Add(400 * ms)
+	r.Await(second, "the UE has arrived", func() bool { return p.Cell() == r.b1.GNB })
+	flush()
+	r.wait(2 * second)
+	billed, heard := r.finalBills()[p.IMSI][1], len(p.down.heard)
+	r.require(billed == 4*88 && heard >= 4, "it is billed for %d bytes, and has heard %d packets", billed, heard)
+	var wrong error
+	if heard > 4 {
+		wrong = fmt.Errorf("it has heard 4 packets %d times", heard)
+	}
+	known.Bug(t, 4113, wrong)
+}

@@ -107,8 +107,9 @@ func TestALimitThatIsSetDuringADownloadLeavesOnlyItsTrialUnbilled(t *testing.T) 
 			r.trickle(p, 12*second)
 			r.wait(second)
 			r.require(r.a.count(edge.PathsLost) <= 1, "its path has been down %d times", r.a.count(edge.PathsLost))
-			unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
-			r.require(unbilled >= 0 && unbilled <= packetsIn(5500*ms), "%d packets are heard, and not billed", unbilled)
+			billed := r.finalBills()[p.IMSI]
+			unbilled := len(p.down.heard) - int(billed[1]/88)
+			r.require(billed[0] == p.up.bytes && unbilled >= 0 && unbilled <= packetsIn(5500*ms), "it is billed %v, and %d packets that it heard are not", billed, unbilled)
 		})
 	}
 }
