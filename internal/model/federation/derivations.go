@@ -160,7 +160,7 @@ func (f *File) CheckNewAddresses(old *File, now time.Time) error {
 			}
 		}
 		if h, found := FirstHeld(held, given, now); found {
-			return fmt.Errorf("phones may hold some of the %s until %s, from before a restore or a change of the IMS's addresses; use them after that",
+			return fmt.Errorf("phones may hold some of the %s until %s, from before the restore or a change of the IMS's addresses; use them after that",
 				h.Pool.describe(), h.Until.UTC().Format(time.RFC3339))
 		}
 	}
