@@ -19,7 +19,7 @@ In the edge's rig a steady download overdrew by 2,320 to 4,536 bytes in each of 
 
 **Cost.** Six more fields in a hold. Such a UE's last few kB come after a pause of a report or two.
 
-**A wrong guess.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. So a reading can repeat the home's word beside counts from before the phone heard it. That was first set aside as too narrow a race. It is the usual order at the end of the credit, where the core runs dry and saves a reading at once: 2 of 90 seeded runs overdrew, by 130 and 218 bytes. The hold now falls only when the phone has stopped, or once a smaller difference has stood for 15 s. The model does not have that.
+**A wrong guess.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. So a reading can repeat the home's word beside counts from before the phone heard it. That was first set aside as too narrow a race. It is the usual order at the end of the credit, where the core runs dry and saves a reading at once: 2 of 90 seeded runs overdrew, by 130 and 218 bytes. The hold now falls only when the phone has stopped, or once a smaller difference has stood for 15 s. The model does not have that. A second reader gave it the core's figure, and Spin then broke `never_overspent`. The 15 s close that only if the next reading comes in time, so it is a known issue.
 
 ## A gateway's count passed for the rescuer's packets (4197)
 

@@ -132,6 +132,7 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 	case admin.Unbar:
 		s.barredAt = never
 	case admin.Delete:
+		w.deletions++
 		s.deleted, s.mayLoseSession = true, true
 		if w.texting != nil {
 			w.texting.deleted[s] = true

@@ -199,13 +199,14 @@ func (w *world) checkAddresses() {
 			}
 		}
 	}
-	resting := 0
+	resting, quarantined := 0, 0
 	for _, home := range w.topology.Homes {
 		for _, a := range w.nodeByID[home.Node(0)].status().Rehoming.Quarantined {
 			if _, held := holders[session.AddressOf(a)]; held {
 				w.fail("identity_and_address", "%v is in quarantine at %v, and is held elsewhere too", a, home)
 			}
 			holders[session.AddressOf(a)] = session.IMSI{}
+			quarantined++
 		}
 		for _, a := range w.nodeByID[home.Node(0)].status().Rehoming.Resting {
 			if _, held := holders[session.AddressOf(a)]; held {
@@ -228,6 +229,9 @@ func (w *world) checkAddresses() {
 		if st.AddressesHeld != inUse || st.AddressesHeld+st.AddressesFree != size {
 			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, inUse, st.AddressesHeld, st.AddressesFree, size)
 		}
+	}
+	if quarantined > w.deletions {
+		w.fail("identity_and_address", "%d addresses are in quarantine, after %d deletions", quarantined, w.deletions)
 	}
 	if resting > w.fixings || resting > 0 && len(w.topology.Issuers()) == 0 {
 		w.fail("identity_and_address", "%d addresses rest, and only %d were ever fixed", resting, w.fixings)

@@ -84,6 +84,7 @@ type world struct {
 	byLiar         *Violation // fails the run once every other check has held: see checkBalances
 	texting        *texting   // nil unless texts are sent in it
 	fixings        int        // requests to fix an address
+	deletions      int        // requests to delete a subscriber
 
 	network
 	nodes       []*node
