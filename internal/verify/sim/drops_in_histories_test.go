@@ -127,7 +127,7 @@ func (s scene) misreported(call [2]*subscriber, since time.Duration) (wrong []st
 			continue
 		}
 		for _, l := range timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0) {
-			if namesACall(l) {
+			if namesACall(l) && call[1] != nil { // a gateway witnesses any other
 				listed = append(listed, periodOf(l))
 			}
 			if l.Kind != "drop" && l.Kind != "pause" {

@@ -99,14 +99,15 @@ type line struct {
 	ends   [2]*subscriber
 	calls  []period
 	oneWay bool // its far end sends nothing
+	isRTP  bool // as one that is one-way always is: see the limits
 }
 
 // strikeCalls fails for a wrong history, but returns the drops that are missing by bug 3188.
 func (s scene) strikeCalls() (missed error) {
 	var lines []*line
 	var moving []*subscriber
-	for _, cores := range [][]session.CoreID{{planeA}, {planeA}, {planeB}, {planeA, planeA}, {planeA, planeA}, {planeA, planeB}, {planeA, planeB}} {
-		l := &line{}
+	for n, cores := range [][]session.CoreID{{planeA}, {planeA}, {planeB}, {planeA, planeA}, {planeA, planeA}, {planeA, planeB}, {planeA, planeB}} {
+		l := &line{isRTP: n%2 == 1}
 		for i, core := range cores {
 			if l.ends[i] = s.registered(core); core == planeA && s.chance(0.6) {
 				moving = append(moving, l.ends[i])
@@ -146,9 +147,12 @@ func (s scene) dialOn(l *line, all period) {
 	}
 	for _, call := range l.calls {
 		s.after(call.from-s.now, func() {
-			talk := &talk{}
-			if s.stream(talk, l.ends[0], l.ends[1], s.rtpFlow()); !l.oneWay {
-				s.stream(talk, l.ends[1], l.ends[0], s.rtpFlow())
+			talk, there, back := &talk{}, voiceFlow, voiceFlow
+			if l.isRTP || l.oneWay {
+				there, back = s.rtpFlow(), s.rtpFlow()
+			}
+			if s.stream(talk, l.ends[0], l.ends[1], there); !l.oneWay {
+				s.stream(talk, l.ends[1], l.ends[0], back)
 			}
 			s.after(call.to-s.now, func() { talk.over = true })
 		})
@@ -228,8 +232,10 @@ func (s scene) wrongDrops(l *line) (untrue, missing string) {
 		var listed []period
 		for _, d := range s.dropsOf(a) {
 			p := periodOf(d.Line(s.topology))
-			if d.Unwitnessed {
-				listed = append(listed, p) // it names the gap, and claims no drop
+			if d.Unwitnessed { // it claims no drop, and stands for one only where no gateway hears the far end talk on
+				if l.ends[1] != nil || l.oneWay {
+					listed = append(listed, p)
+				}
 				continue
 			}
 			beginsIn := func(q silence) bool { return q.overlaps(p) && (q.from-dropLimit < p.from || !q.underWay) }
