@@ -8,3 +8,5 @@
 | 4283 | A node that invites a call back forgets its last frame, but did so only if that was already 300 ms old. If the call came back a little later, its time at the other node was taken for a silence. | The node remembers the invitation until it next hears the call. | `TestACallThatIsSoonInvitedBackWasNotSilent` |
 
 **The cost.** The figure of 4282 is now the least that the silence can have been. It leaves out the frames that were on their way as the old node stopped, which is up to a round trip's worth. So a silence of the uplink alone, of 300 ms to that much more, is not listed. The phone still witnesses its downlink exactly. To count the frames that the last Ack left open was not chosen, since an Ack counts bytes, and data among them.
+
+**Its outside case,** on one busy processor: 0.8.0 listed 52 drops, of which 20 were false. The fix listed none, with pauses and with cuts. The longest silences in those two runs were 349 and 334 ms, so some true drops of that length were not listed.

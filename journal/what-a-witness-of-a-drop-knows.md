@@ -65,6 +65,6 @@ These are bug 3188. None lists a drop that nobody heard.
 - A successor hands a call over before it has had a frame of it, and the target does not know of the stop. To [carry the stop in the phone's state](paths/a-stop-in-the-phones-state.patch) was built, and left out, since no test showed the case. The outside check's seed 24 had this one and the last.
 - A UE that only echoes what it hears is cut off, and the other end has a takeover meanwhile. SIPp's callee is such a UE.
 
-In CI the test fails for any false drop, and if over a quarter of its runs miss one.
+Since [4019](bug-4019-histories-invent-losses-and-drops.md) an edge reads RTP's numbers, which settles a UE that loses its radio while its far end is silent. What is left has a UE change edge within the silence, in 4 runs of 80. The test fails for a false drop, a lost session or any other miss, and if over an eighth of its runs, and two more, miss one. For a source and a target to add up their parts of a silence would need a new message, and was not tried.
 
-The gNB's cause for a release would tell a lost radio from a call that was hung up. RTP's own numbers would settle nearly all of this, but a call need not be RTP.
+The gNB's cause for a release would tell a lost radio from a call that was hung up.

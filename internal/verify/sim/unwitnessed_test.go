@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	historic "baton/internal/history/event"
 	"baton/internal/history/timeline"
@@ -259,4 +260,27 @@ func TestAHistoryBlamesALostGNB(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A gateway's count is of both classes, and a small shortfall shows only when the flow pauses.
+func TestAFewLostFramesAreNoLossOfLaterData(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	playSeed(t, 1, withHistory(), func(s scene) {
+		a := s.attached(planeA)
+		call := s.converse(a, nil, voiceFlow)
+		s.run(2 * second)
+		s.after(150*ms, s.afflict(s.gateways[0].linksIn(), trouble{cuts: 1}))
+		s.run(5 * second)
+		s.send(a, nil, dataFlow)
+		data := len(s.packets) - 1
+		s.run(second)
+		call.over = true
+		s.run(15 * second)
+		s.require(s.packets[data].copies == 1, "its one packet of data was lost")
+		if lines := s.linesOf(a, "loss"); len(lines) > 0 {
+			wrong = fmt.Errorf("it has %q", lines[0].Text)
+		}
+	})
+	known.Bug(t, 4286, wrong)
 }
