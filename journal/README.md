@@ -19,6 +19,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 - **The source [serves until the UE has left](serving-until-the-ue-leaves.md),** within a [slice of its credit](reserved-slices.md), so conditional handovers work. [A slow edge](a-slow-edge-and-the-last-packets.md) keeps their last packets right, and [late proof](late-proof.md) their bills.
 - **Downlink comes off the bill only on [evidence of loss](evidence-of-loss.md),** since GTP-U acknowledges nothing. A packet that a gNB hands back is [counted where it is sent](packets-that-are-handed-back.md).
 - **An edge outlives its machine.** It has [its own SCTP](sctp-as-a-value.md), [addresses that move](addresses-that-move.md) and [a mirror](edge-pair.md). The takeover was [modelled first](edge-takeover-model.md), and [made quick](a-quick-takeover.md) later.
+- **[The sounder member serves](the-sounder-member-serves.md),** and [a pair is played against one member](a-pair-against-one-member.md). [A keeper learns no key](bug-4162-a-captured-edge.md).
 - **[Several PDU sessions](several-pdu-sessions.md) share one epoch.** Calls go through the carrier's IMS, to which Baton is [the HSS and the policy function](hss-and-rx.md).
 
 ## Operation
@@ -38,6 +39,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 
 ## Checking
 
+- **[Testers](testers-of-level-7.md) try to break each fix,** on the real programs.
 - **[Models](spec-models.md) come first,** then [a simulation of the real code](simulation.md), and then [an audit from outside](audit.md).
 - **[The verdicts of the release](verdicts-of-the-release.md):** every outside case, the seeds, the audit and the second readings, and what was not run.
 - **[The outside check of the release](outside-check-of-the-release.md):** what clients sent and got, against each promise.

@@ -49,4 +49,4 @@ The models' README lists none of these gaps.
 
 ## What was done
 
-The API's test of `Last` is back. The pair's two classes and the cut-off member are bug 4263, the UE that leaves unannounced 4264, the unpaired mirror and the lone member 4265, and the 80 ms 4266. All four are open.
+The API's test of `Last` is back. The pair's two classes and the cut-off member are bug 4263, the UE that leaves unannounced 4264, the unpaired mirror and the lone member 4265, the 80 ms 3144, the repeated packet 4113, and the overdraft in the model 4020. All are open. The uplink's check is back.

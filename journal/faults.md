@@ -435,7 +435,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 669 | [A UE that went back in the middle of its rescue lost its session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession` |
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
 | 671 | [A full edge pages late, so `bad-day` strands standard UEs (open)](bug-790-bars-behind-a-backlog.md) | **Open**; the collapse is 792 | `TestKnownStandardUEsGetThroughABadDay` |
-| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | **Open** in 4 runs of 60 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
+| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | No longer shows: 260 seeds, 100 of them with 0.8.0 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
 | 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
 | 721 | [A busy host and a stalling one took both legs of a call](bug-721-a-busy-hosts-gate-keeps-shutting.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
@@ -839,7 +839,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1226 | [A bar that had been lifted dismissed a roamer](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` |
 | 792 | [A starved gNB's lost frames were billed](evidence-of-loss.md#packets-that-the-gnb-refuses) | That part is fixed | `TestPacketsThatAGNBRefusesAreNotBilled` |
-| 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost` |
+| 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor80msAtMost` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | A stated limit | `TestAUEPaysForWhatItsGNBTookAndNoMore` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | A stated limit | `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` |
 | 1851 | An edge stalled for a second, woke with its replica dead, and died 150 ms later. What it had delivered 300 ms before the stall went unbilled, and `TestGNBSeeds` failed on seed 36. No edge can report while it is stalled. | The limit and the checker now count running time | `TestGNBSeeds` |
@@ -931,8 +931,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2683 | A UE that had its next command just after it had arrived was unserved until it left: the home withdrew the spare that it had woken, to open the next | Fixed: that spare becomes the grant | `TestAUEHasItsNextCommandBeforeItsHomeHearsOfTheLast` |
 | 2543 | A history listed a drop if a target edge stalled just before a call came, though its source had served it meanwhile | Fixed: the last state says how long the UE stayed | `TestAStallBeforeACallLeavesIsNoDropInItsHistory` |
 | 2548 | `conditional-storm` misses its bound on the gap | **Open** | None |
-| 2547 | [A forwarded frame came after its UE's credit had ended, and was billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: the session's release waits for it | `TestAUEHearsItsForwardedFrameThoughItsCreditEndsFirst` |
-| 2546 | [A source that had stalled delivered under the old epoch](a-slow-edge-and-the-last-packets.md#packets-under-the-old-epoch-2546) | Fixed for what it counts after the stall, and for voice that is handed back. The rest is **open** | `TestFramesThatReachTheOldGNBLateAreNeitherHeardNorBilled`, `TestASourceThatIsBehindOnN2DeliversNothingToAUEThatMayHaveLeft`, `TestASourceThatHasStalledWaitsForItsGNBsBacklog` |
+| 2547 | [A forwarded frame came after its UE's credit had ended, and was billed](a-slow-edge-and-the-last-packets.md#bills) | Fixed: the session's release waits for it | `TestAUEKeepsTheCreditOfAForwardedFrameThatComesAfterTheRestIsSpent` |
+| 2546 | [A source that had stalled delivered under the old epoch](bug-4003-old-packets-left-after-a-rescue.md) | **Open** only for a pause just before the system call | `TestDataThatReachesTheOldGNBLateIsNeitherHeardNorBilled` |
 | 2545 | A busy target went on without the last state of a call that had stopped sending, as one does whose credit has just ended. It then held the last bytes for the source, and the UE was neither served nor told. | Fixed: both edges take the same UEs for calls | `TestTheLastStateOfAUEThatOnlyListensPassesOtherMessages` |
 | 2544 | A source sent downlink after a UE that left at once. A stall could hold that up until the target had gone on, which breaks `single_owner`. | Fixed for ordinary handovers: downlink pauses at every command | `TestNothingIsSentAfterAUEThatLeavesAtOnce` |
 | 2542 | A successor could garble a request for a session that had crossed Handover Command, so that the UE had to repeat it | Fixed: it is copied out of its record | `TestARestoredRequestOutlivesALongerRecord` |
@@ -991,9 +991,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2073 | [A large quota of Echo Requests was still taken for a cut](bills-last-remainders.md#2073-a-trial-as-long-as-the-last-run) | Fixed; one that is set later is a limit | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
 | 2440 | Each Rx request had a goroutine of its own, so a session's ran in any order. An STR just behind its AAR got 5002 and the flow stayed for 3 minutes, in 30 tries of 30. Of two AARs the older won, in 20 of 20. | Fixed | `TestThePolicyFunctionAnswersRx` |
-| 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | Not the product's: no call was refused once each handover awaited the last | None |
+| 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | It was the product's: see 4221 | None |
 | 2442 | A handover ended the removal of a voice flow that the UE had already made. Its context still had the flow, so the next call was granted with none, and the target held radio for 10 s. | Fixed: the flow is in doubt until the UE answers, as a rate is | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
-| 2443 | An RTR that is owed to an absent S-CSCF is dropped when another takes the subscriber. | A limit, now stated: a row has one S-CSCF, and no call is routed to the former | None |
+| 2443 | An RTR that is owed to an absent S-CSCF is dropped when another takes the subscriber. | **Open:** a row has one S-CSCF, and no call is routed to the former | None |
 | 2630 | A saved SMS got RP-ERROR 50 when its UE repeated it after an emergency registration, and was delivered | Fixed: the home judges every repeat, and a barred UE's gets no answer | `TestASavedSMSIsNotRefusedAfterAnEmergencyRegistration` |
 | 2631 | The keys of a refused PUT stayed in the log until it had grown, and so did those of a repeat that came after a deletion | Fixed: any entry with keys that the home does not hold asks for a snapshot | `TestASnapshotSoonFollowsTheErasureOfKeys` |
 | 2632 | The SMPP server asked only once to take the letters that had passed a refused one, so a delivered text could be reported as expired | Fixed | `TestALetterThatHasPassedAnotherIsTakenThoughTheFirstRequestFails` |
@@ -1092,12 +1092,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2954 | [An idle UE that had not moved 15 s after its window was never moved](what-the-gap-waits-for.md#idle-moves) | Fixed: its edge keeps the window for 5 minutes | `TestIdleMoves` |
 | 2955 | [The last idle moves were due with only 15% of the window left](what-the-gap-waits-for.md#idle-moves) | Fixed: 30% | `TestIdleMoves` |
 | 2794 | [Late acks passed for a policer, and cut a window to 256 bytes](an-edge-that-falls-behind.md#late-acks-passed-for-loss-2794) | Fixed | `TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer` |
-| 2914 | [A flood of replayed attaches at a plane with thin links drops moving calls](verdicts-of-the-release.md#the-outside-cases). It is the third part of 178. | **Open** | None |
+| 2914 | [A flood of attaches filled a thin feeder, and dropped calls](bug-2914-attaches-filled-a-thin-feeder.md) | Fixed | `TestAFloodOfAttachesAtAThinFeederDropsNoCallAndKeepsNobodyOut` |
 | 2916 | [The simulation called a round's write-off an underbilling](verdicts-of-the-release.md#seeds), if the edge learned of an association's end from the next | Fixed, in the checker | Seed 211085 of `TestGNBSeeds` |
 | 2917 | [An idle UE was not paged for 17 s after its edge was lost](verdicts-of-the-release.md#the-audit). In the rig, one that answered its page and moved within the next 15 ms never heard the refusal, and waited 16 s. No UE confirms a refusal, so word from the edge that sent it would not help. That fits the audit's UE, but is not shown to be its cause. One that moved just after its new registration took 15 s, and one that left a served connection unannounced took 41 s, as it does with no fault | Fixed: one that has answered is paged again after 1, 6 and 36 s, behind all that have not. `edges` has since passed once with seed 8104 | `TestAUEThatLeavesBeforeItIsToldOfItsLostSessionIsSoonPagedAgain` |
 | 2873 | An SMS came again if its UE deregistered just after a takeover or a handover. A successor or a target told the home of an RP-ACK only once it had been sent the letter again, and knew nothing of one that its predecessor was still repeating. | Fixed: the UE's context says how many parts the letter has, and the phone's state has the RP-ACK that is not yet logged | `TestAnSMSDoesNotComeAgainToAUEThatDeregistersAfterATakeoverOrAHandover` |
 | 3063 | A gateway node that failed within 5 s of joining could be shown as `not joined`, with no warning. An anchor noted who had joined only as it made a status. `TestPhonesLeaveAGatewayNodeThatHasNoWayOut` failed so once in CI, on 6e9eefd8; the cause was read in the code. | Fixed: the mesh remembers who has been ready | `TestAPeerThatWasReadyIsKnownToHaveJoined`, `TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes` |
-| 3062 | [Three drops in histories were not heard, each as both members of an edge were killed](outside-check-of-the-release.md#the-last-run) | **Open**; not traced | None |
+| 3062 | [A history listed drops that were only guessed, as an edge died](bug-3062-a-drop-that-was-only-guessed.md) | Fixed, by the code; the record that showed it is lost | `TestACallThatEndsJustBeforeItsEdgeDiesIsNoDrop` |
 | 3061 | [A history had a drop of 310 ms that nobody heard](outside-check-of-the-release.md#the-repeat-that-failed), at a gateway's pause beside a takeover. The simulation showed one of 316 ms: the gateway had counted its own pause. | [Fixed](what-a-witness-of-a-drop-knows.md) | `TestAGatewayListsNoDropThatItHasNotWitnessed` |
 | 3181 | A successor's leap in the numbers was taken for a loss, so a pause between two calls became a drop | [Fixed](what-a-witness-of-a-drop-knows.md): a leap is too long to be a loss | The same |
 | 3182 | A successor passed on its checkpoint's time of the last voice as its own. A target then listed a drop from that time: twice in one outside check, and two more were misdated. | [Fixed](what-a-witness-of-a-drop-knows.md): the state says since when its phone has been a witness | `TestAHistoryHasADropJustIfItsCallHeardOne` |
@@ -1105,13 +1105,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3184 | A stalled gateway numbered its backlog with no gap, so the downlink's drop was in no history | [Fixed](what-a-witness-of-a-drop-knows.md) | The same |
 | 3185 | An edge that lost its memory, and was back within 400 ms, left its dropped calls out of their histories | [Fixed](what-a-witness-of-a-drop-knows.md): it says that it has begun afresh | The same |
 | 3186 | A leader that was cut off delivered its word of an edge's stop late, and the drops were dated late | [Fixed](what-a-witness-of-a-drop-knows.md): the edge's own phones report a short stop | The same |
-| 3187 | In the simulation a UE lost its session. Its target committed, the source retired it, and the target died with its memory before any keeper had a copy. | **Open.** The source could keep its last state as a copy for the target. | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 30`: seed 23. `TestAHistoryHasADropJustIfItsCallHeardOne` showed it once, and now lets sessions go with a dead edge. |
+| 3187 | [A UE lost its session if its target was lost just after the commit](bug-3187-a-target-lost-just-after-its-commit.md) | Fixed | `TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove` |
 | 3189 | The first form of the fix of 2872 listed a restart between two calls as a drop, by a checkpoint of the first | Fixed: a call's end is checkpointed | `TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop` |
 | 3190 | `TestAHistoryHasTheDataThatWasLost` failed once a handover's timing had shifted. It asked for a packet that the simulated UE had dropped between two gNBs. | The test was wrong: no edge ever had that packet | The same |
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |
 | 3192 | `TestGNBSeeds` failed once, under seed 47, on a branch of 2c4c6f60. A subscriber was deleted and provisioned again just after a failed Xn handover. Its idle UE kept its address, and could not be reached. The next change of timing hid it. | **Open**, not traced | None |
 | 3180 | [Three IMS calls failed that were dialled 3 s after a Diameter node had died](outside-check-of-the-release.md#runs-with-the-narrower-rules). Kamailio went on asking that node until its watchdog fired, 10 s after the death. | **Open** | `test/outside/run`, by chance |
-| 3193 | A gateway's report was dated 0.6 s early beside a pause of the home's leader. By the code, a paused replica reads its siblings' clocks late, so its agreed time is slow, and a reader takes the earliest date. | **Open** | `TestAHistoryHasADropJustIfItsCallHeardOne` failed for it, under seed 120 of 150, on 1ddd674a |
+| 3193 | [One replica could date a drop early](bug-3193-one-replica-misdates-a-drop.md) | Fixed | `TestOneReplicaDoesNotMisdateASighting` |
 | 3194 | A leader dated an edge's loss of memory from an earlier cut, through which the calls had gone on. That test failed for it under seed 93. | Fixed: a replica dates each call from when it last heard it | `TestADropIsNotDatedFromWhenTheCoreLastHeardItsEdge` |
 | 3188 | [A history can miss a drop under a second fault](what-a-witness-of-a-drop-knows.md#what-is-left) | **Open** | The same, with `-takes 300` |
 | 2874, 2875 | [Two calls had a drop in their histories that nobody heard](outside-check-of-the-release.md#findings) | Their records are lost. 3181 and 3182 each give such a line, and are fixed. | `TestAHistoryHasADropJustIfItsCallHeardOne` |
@@ -1136,7 +1136,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3383 | [A loop that kept being paused signalled for 300 ms in one turn](short-queues-at-a-full-edge.md) | Fixed | `TestSignallingEndsItsTurnThoughItKeepsBeingPaused` |
 | 3384 | [An emergency call's first frames waited in a full queue for the question after its gateway, and for the answer](short-queues-at-a-full-edge.md#an-emergency-calls-first-frame-3384) | Fixed in part: the frame itself still waits once | `TestAnEmergencyCallAsksForItsGatewayAheadOfEveryQueue` |
 | 3385 | [A starved edge dropped 44 settled calls as its core's leader died](short-queues-at-a-full-edge.md#the-proof-on-new-seeds): `starved-edge`, seed 6425 | Fixed | `TestShedding` |
-| 3386 | [An emergency call at a starved edge was silent for 332 ms as a dead replica came back](short-queues-at-a-full-edge.md#the-proof-on-new-seeds): `starved-edge` with a leader's death, seed 6455 | **Open** | None |
+| 3386 | [An emergency call at a starved edge fell silent as a replica came back](bug-3386-an-emergency-call-on-one-replica.md) | Fixed; `starved-edge` was not replayed | `TestAPressedBeamsCallStaysOnItsReplicaAndAnEmergencyKeepsTwo` |
 | 2918 | The audit's `upgrade` demanded level 5 after `finalise`, so it could not pass | Fixed. With the fix of 2919 the schedule has passed once, with seed 8201 and 1,100 phones on six processors | None |
 | 2919 | [Two subscribers ended one version above their last acknowledged change](verdicts-of-the-release.md#the-audit), after a `finalise`. No change was applied twice. A change of plan began a rating version though neither plan had an allowance. A session from level 5 is told of none, so the next one's profile differed, and needed a version of its own. A second run of the schedule, on two processors that were too full for its timing to be judged, showed it for one subscriber, after `set_plan` | Fixed: a rating version begins only if a month with bytes begins or ends | `TestAChangeBetweenPlansWithNoAllowanceMakesOneVersion` |
 | 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |
@@ -1153,5 +1153,136 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3425 | [An earlier message gave a half-rescued UE its old name again, and it lost its session](second-reading-of-the-last-changes.md#a-name-that-came-back) | Fixed. Seed 1074 of `TestWholeEdgeSeeds` found it | `TestAnEarlierMessageTakesNoNameFromAUEThatAwaitsItsNewKey` |
 | 3450 | [A takeover during a storm drops calls that are in a pause of speech](calls-that-pause-and-other-tests.md#a-takeover-drops-calls-that-pause-3450) | **Open**, not traced | None |
 | 3451 | [A short cut of N3 towards the edge leaves more downlink unbilled than the limits say](calls-that-pause-and-other-tests.md#bills-while-a-gnb-is-silent) | The limits' row had been narrowed wrongly, and is restored: no core can tell a lost answer from a lost request | None |
-| 3144 | [On a host that withheld time, `edge-deaths` billed undelivered bytes twice, and broke `single_owner` once](a-quick-takeover.md#in-turn-on-32-processors) | **Open**, not traced | None |
-| 3426 | [A successor restores all its UEs in one turn, before it writes off the rounds of a gNB that was silent](second-reading-of-the-last-changes.md#the-other-changes) | **Open.** Read in the code, and not run. The write-off could wait until all have been restored. | None |
+| 3144 | [Doubts that were billed](bug-3144-doubts-that-were-billed.md) | **Open** for 80 ms of a cut, where it was 700 | `TestACutThatAnEdgeDiesInIsNotBilled` |
+| 3426 | [A successor restored all its UEs in one turn](bug-3426-a-takeovers-work.md) | Fixed | `TestAWriteOffAfterATakeoverRestoresNobody` |
+| 4001 | [Forwarded packets went into a stranger's tunnel](bug-4001-forwarded-packets-reached-a-stranger.md) | Fixed | `TestForwardedPacketsFollowTheirUEThroughAnXnHandover` |
+| 4002 | [Setting a balance let a bundle be spent twice](bug-4002-a-new-balance-let-a-bundle-be-spent-twice.md) | Fixed | `TestSettingABalanceLetsNoBundleBeSpentTwice`, `TestNoChangeOfCreditBesideUnreportedUsageLetsAPhoneOverspend` |
+| 4003 | [A paused pair sent old packets after a rescue](bug-4003-old-packets-left-after-a-rescue.md) | Fixed | `TestACourierDropsTheLabelledDatagramsOfATurnThatHasExpired`, `TestPacketsThatHaveExpiredComeOffEveryBill` |
+| 4004 | [A target's takeover lost forwarded packets that were billed](bug-4001-forwarded-packets-reached-a-stranger.md) | Fixed | `TestNobodyPaysForAForwardedPacketThatItsTargetLoses` |
+| 4005 | [A takeover wrote off what a stalled gNB had delivered](bug-4005-answers-died-with-their-turn.md) | Fixed | `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead`, `TestAnswersThatAPredecessorHasReadStillProveTheirPackets` |
+| 4006 | [A forwarded buffer held up handovers, and was dropped and billed](bug-4006-a-forwarded-buffer-held-up-handovers.md) | Fixed | `TestAForwardedBufferHoldsUpNoHandoverAndArrivesWhole` |
+| 4007 | [After a restore, two UEs held one IMS address](bug-4007-a-restore-doubled-an-ims-address.md) | Fixed | `TestARestoreGivesOutNoIMSAddressOfAForerunner` |
+| 4008 | [An SMPP server with a stale file spliced long texts](bug-4008-a-stale-file-spliced-texts.md) | Fixed | `TestNoClientGoesByTheLevelInItsFile` |
+| 4009 | [A plan's change stopped at a full feed](bug-4009-a-plans-change-stopped-at-a-full-feed.md) | Fixed | `TestWhatACoreHasReadEarlyMakesRoomForBulkWork` |
+| 4010 | [A bar missed a subscriber that had just changed homes](bug-4010-a-bar-missed-a-moved-subscriber.md) | Fixed | `TestABarReachesASubscriberThatChangesHomesWhileALogStandsStill` |
+| 4011 | [Beside a dead node, one slow clock set a home's time](bug-4011-one-slow-clock-set-a-homes-time.md) | Fixed | `TestOneWrongClockBesideADeadNodeDoesNotSetTheTime` |
+| 4012 | [The IMS's private hosts were open to every data session](bug-4012-ims-hosts-open-to-data-sessions.md) | Fixed | `TestTheIMSsHostsAreOpenOnlyToItsSessions` |
+| 4013 | [Old IMS and emergency addresses were read by today's ranges](bug-4013-old-ims-addresses-were-misread.md) | Fixed, from level 7 | `TestAnIMSAddressIsReadByTheRangesOfItsTime` |
+| 4014 | [A delivered text was reported as expired while a plane's log stood still](bug-4014-a-delivered-text-expired-beside-a-stalled-log.md) | Fixed | `TestATextIsReportedAsDeliveredWhileALogStandsStill` |
+| 4015 | [Retiring a dead edge did not free its credit](bug-4015-a-retired-edge-still-held-credit.md) | Fixed | `TestWhatADeadEdgeHadNotReportedIsHeldUntilItIsHeardOrRetired` |
+| 4016 | [Locked credit was not shown](bug-4016-locked-credit-was-not-shown.md) | Fixed; the hold itself is a limit | `TestWhatIsOpenAtASilentPhoneIsShownAsHeld`, `TestASilentSourcesSliceIsShownAsHeld` |
+| 4017 | [The restart after a full /dev/shm lost usage](bug-4017-a-restart-after-a-full-shm.md) | Fixed | `TestAnEdgeThatHasOutgrownItsSharedMemorySavesItsCountsAsItRestarts` |
+| 4018 | [A record opened up to 7 s after its bytes](bug-4018-a-record-opened-after-its-bytes.md) | Fixed | `TestARecordOpensBeforeTheBytesOfACountThatHasOvertakenItsReading`, `TestNoRecordOpensBeforeItsSession` |
+| 4019 | [Histories invented losses and drops, with no fault](bug-4019-histories-invent-losses-and-drops.md) | Fixed | `TestAChangeOfAccountIsNoLoss`, `TestACallOnHoldIsNoDrop`, `TestACallThatNeedsNoCreditDoesNotDropWithTheBalance` |
+| 4020 | [A rescued UE that had a top-up overdrew](bug-4020-a-rescued-ue-overdrew.md) | Fixed, but for a reading that is over 15 s late (known issues) | `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice` |
+| 4021 | [A repeated Error Indication doubled a forwarded packet](bug-4001-forwarded-packets-reached-a-stranger.md) | Fixed | `TestARepeatedErrorIndicationDoublesNoForwardedPacket` |
+| 4022 | [An SMS came twice because the edge dropped its answer](bug-4022-an-sms-whose-answer-was-dropped.md) | Fixed | `TestAnSMSWhoseAnswerCrossesSomethingComesOnce`, `TestAnEdgeThatIsStoppingSendsNoSMS` |
+| 4023 | ["All is well" while UEs had no service](bug-4023-all-is-well-while-ues-are-unserved.md) | Fixed, but for the console's tile of drops | `TestStatusNamesALostGNBAndAnEdgeThatHasForgottenItsUEs` |
+| 4030 | [An empty member outranked one that had stalled](bug-4030-an-empty-member-outranked-a-stalled-one.md) | Fixed | `TestAMemberWithNoRecordsWaitsForOneThatHasStalled` |
+| 4031 | [All but 64 half-rescued UEs lost their sessions](bug-4031-half-rescued-ues-that-go-back.md) | Fixed | `TestAnyNumberOfHalfRescuedUEsMayGoBack` |
+| 4032 | [A pair that began afresh paged none of its idle UEs](bug-4032-a-mirror-had-no-names.md) | Fixed, from level 7 | `TestAPairThatHasLostItsMemoryPagesItsIdleUEs` |
+| 4033 | [A keeper that had rebooted got no copies for five minutes](bug-4033-a-rebooted-keeper-got-no-copies.md) | Fixed, from level 7 | `TestAKeeperThatHasRebootedIsSentItsCopiesAgain` |
+| 4034 | [A mirror whose interface was replaced took over, and served nobody](the-sounder-member-serves.md) | Fixed | `TestAMemberKnowsWhenItsInterfaceHasNoCarrierOrHasBeenReplaced`, `TestAMirrorWithNoCarrierIsReportedAndTakesOverOnlyToSaveTheRecords` |
+| 4035 | [A member with no carrier or a lossy link kept its role](the-sounder-member-serves.md) | Fixed; the carrier from level 7 | `TestAMemberWithNoCarrierGivesWayAtOnce`, `TestTheMirrorTakesOverFromALossyMemberWithinACallsPatience` |
+| 4036 | [A moved member came back, and served beside its successor](bug-4036-a-moved-member-came-back.md) | Fixed, from level 7 | `TestAProcessThatTheFileHasLeftBehindIsToldSoWhereItIs` |
+| 4037 | [With SCTP in UDP, a takeover dropped calls in mid-handover](bug-4037-sctp-in-udp-was-not-overheard.md) | Fixed | `TestAMirrorOverhearsSCTPInUDP` |
+| 4038 | [A new n3 cut a pair off from its core](bug-4038-a-new-n3-cut-a-pair-off.md) | Fixed | `TestAPairOnTwoMachinesStaysWhereItsCoreLooksForIt` |
+| 4039 | [A restart stranded UEs that were registering](bug-4039-a-restart-stranded-a-registering-ue.md) | Fixed | `TestASuccessorGoesOnFromEveryTurn` |
+| 4040 | [A gNB with short timers did not outlast a restart](bug-4040-a-gnb-with-short-timers.md) | Fixed | `TestAKeeperAnswersHeartbeatsAndKeepsWhatItHasRead` |
+| 4041 | [A restart just after a change of core left a pair dark](bug-4041-a-restart-after-a-change-of-core.md) | Fixed | `TestAMirrorThatIsStoppedJustAfterItsWitnessesHaveGoneStopsNoEdge`, `TestAPairsMirrorMayBeRestartedFirstInFrontOfAnotherCore` |
+| 4042 | [One Error Indication after a takeover read every connection for each gNB](bug-3426-a-takeovers-work.md) | Fixed | `TestErrorIndicationsAfterATakeoverReadEachConnectionOnce` |
+| 4043 | [A takeover was quadratic in a UE's unsent packets](bug-3426-a-takeovers-work.md) | Fixed | `TestATakeoverHandlesEachUnsentPacketOnce` |
+| 4044 | [A takeover erased calls' ages](bug-4044-a-takeover-erased-calls-ages.md) | Fixed | `TestBudget` |
+| 4045 | [An hour of needless pages, and a serial that came round](bug-4045-an-old-name-and-a-wrapped-serial.md) | Fixed | `TestAUEThatHasRegisteredAfreshIsNotPagedByAnEdgeThatAsksItsHome`, `TestSerialsThatComeRoundPassOverLivingUEs` |
+| 4046 | [A slow member kept its role beside a sound mirror](the-sounder-member-serves.md) | Fixed, from level 7 | `TestASlowMemberGivesWayToASoundOneAndToNoOther` |
+| 4050 | [A quiet UE's release ended a stranger's call](bug-4050-a-release-named-a-strangers-ran-id.md) | Fixed | `TestARANIDGoesWithItsConnection` |
+| 4051 | [A request that outlived its NG Reset ended a stranger's emergency call](bug-4051-a-request-outlived-its-ran-id.md) | Fixed | `TestARANIDGoesWithItsConnection`, `TestWhatGivesOrFreesARANIDKeepsItsPlaceAmongFirstMessages` |
+| 4052 | [An emergency session that met a handover waited 16 s, or was rejected](bug-4052-a-setup-that-met-a-handover.md) | Fixed | `TestAnEmergencySessionThatMeetsAHandover` |
+| 4053 | [One session's release held up texts and the voice flow for 80 s](bug-4053-one-session-held-up-the-rest.md) | Fixed | `TestOneSessionsProcedureHoldsUpNothingElse` |
+| 4054 | [A packet during Initial Context Setup stalled its session for 10 s](bug-4054-a-setup-before-the-radio-was-secure.md) | Fixed | `TestOneSessionsProcedureHoldsUpNothingElse` |
+| 4055 | [A new tunnel in Modify Response was ignored](bug-4055-a-tunnel-that-moved.md) | Fixed | `TestOneSessionsProcedureHoldsUpNothingElse` |
+| 4057 | [Data that was marked as voice held calls' places at an edge](bug-4057-marked-data-held-calls-places.md) | Fixed | `TestBudget` |
+| 4080, 4081 | [Derived files that nobody could read](bug-4080-derived-files-that-nobody-could-read.md) | Fixed | `TestNoDerivedFileHasAKeyFromAfterItsLevel` |
+| 4082, 4083 | [An upgrade left an edge down, or its UEs stranded](bug-4082-a-killed-upgrade-left-an-edge-down.md) | Fixed | `TestAnUpgradeStartsTheEdgeThatAnEarlierRunHasStopped`, `TestAnEdgeOfTheLastReleaseGoesForwardAndBackUnderCalls` |
+| 4090 | [Many senders to one UE silenced its edge](bug-4090-many-senders-silenced-an-edge.md) | Fixed | `TestManySendersCostAnEdgeABoundedAmountEach`, `TestAUEThatThousandsHaveSentToIsReachedByOthers` |
+| 4091 | [Segments with a curly apostrophe stalled a home](bug-4091-a-curly-apostrophe-stalled-a-home.md) | Fixed | `TestASegmentThatNoTableHasIsNotTriedInEach` |
+| 4095 | [The lab took a barred UE's refusal for no answer](bug-4095-the-lab-took-a-bar-for-no-answer.md) | Fixed | `TestAUEThatIsBarredBesideAnEmergencyServiceHasItsAnswer` |
+| 4096 | [The lab's checker reported two violations that were none](bug-4096-the-labs-checker-blames-the-product.md) | Fixed, by the code; no record was kept | `TestAUEThatGetsPacketsIsServedThoughNoNoteSaysSo`, `TestOnlyAPhoneThatHasPaidForItsUnansweredBytesIsGreetedFree` |
+| 4100 | [A deposed member could take its successor's answer](bug-4005-answers-died-with-their-turn.md) | Fixed | `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead` |
+| 4101 | [A cut of N3 that met an overflow was billed](bug-3144-doubts-that-were-billed.md) | Fixed | `TestACutThatMeetsAnOverflowIsNotBilled` |
+| 4102 | [Unproven packets were billed if their gNB left the file during a restart](bug-3144-doubts-that-were-billed.md) | Fixed | `TestWhatAGNBHadYetToProveIsNotBilledIfItLeavesTheFileDuringARestart` |
+| 4103 | [Packets that came back while no edge read N3 were billed](bug-3144-doubts-that-were-billed.md) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
+| 4104 | [A full queue on N3 passed for a limit on Echo, and its loss was billed](bug-4104-a-full-queue-passed-for-a-limit.md) | Fixed | `TestLossInAFullQueueOnN3IsNotTakenForALimitOnEcho` |
+| 4105 | [A forwarded buffer that a takeover loses stays billed](packets-that-are-handed-back.md#a-buffer-that-is-lost-stays-billed-4105-open) | Open | `TestAForwardedBufferThatATakeoverLosesIsNotBilled` |
+| 4106 | [A phone did not pay for packets that came back to a target which had forgotten it](packets-that-are-handed-back.md#a-sender-that-the-target-has-forgotten-4106) | Fixed; never released | `TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled` |
+| 4107 | [Expired packets were billed if their member was deposed just then](bug-4003-old-packets-left-after-a-rescue.md) | Fixed; never released | `TestAPacketThatHasExpiredIsNotBilledThoughItsMemberIsLost` |
+| 4108 | [An idle UE crashed its edge](bug-4108-an-idle-ue-crashed-its-edge.md) | Fixed; never released | `TestAPhoneThatHasCarriedNoPacketMayKeepToOneReplica` |
+| 4109 | [A buffer that was still crossing was dropped and billed](packets-that-are-handed-back.md#a-buffer-that-was-still-crossing-4109) | Fixed | `TestABufferThatIsStillCrossingReachesItsUE` |
+| 4110 | [An edge that woke sent what had waited in its socket to rescued UEs](bug-4003-old-packets-left-after-a-rescue.md) | Fixed | `TestAnEdgeThatHasStalledForASecondDropsTheDownlinkThatHasWaited` |
+| 4111 | [A socket dropped billed packets after a pause](bug-4003-old-packets-left-after-a-rescue.md#a-socket-dropped-billed-packets-without-a-word-4111) | Fixed | `TestACourierTellsOfTheLabelledDatagramsThatItsSocketHasHeldTooLong` |
+| 4112 | [The tape of N3 and the associations' tags garbled each other](bug-4005-answers-died-with-their-turn.md#runs) | Fixed; never released | `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead` |
+| 4113 | [A forwarded packet that N3 repeats is heard twice](second-reading-of-the-bills-in-doubt.md) | Open | `TestAForwardedPacketThatN3RepeatsIsHeardOnce` |
+| 4130 | [A mirror that had stalled waited 100 ms longer for a sound member that had died](the-sounder-member-serves.md) | Fixed, from level 7 | `TestAMirrorThatStallsTakesOverFromASoundMemberAsSoonAsAnyOther` |
+| 4131 | [Under a wrong date, old records outranked those in use](bug-4131-a-wrong-date-let-old-records-win.md) | Fixed, from level 7. It closes what 2400 had left | `TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay` |
+| 4132 | [A pair lost every session to one death beside a restart of its witnesses](bug-4132-witnesses-forgot-at-a-restart.md) | Fixed for restarts; a limit for reboots | `TestAMemberKeepsItsRecordsIfItsMirrorDiesAsEveryWitnessRestarts` |
+| 4133 | [A member yielded while its loop ran](bug-4133-a-paused-member-took-its-loop-for-hung.md) | Fixed | `TestAMemberThatWakesFromALongPauseDoesNotTakeItsLoopForHung` |
+| 4134 | [A pairing that never arrived could not be released](bug-4134-a-pairing-that-never-arrived.md) | Fixed, from level 7 | `TestAMirrorReleasesAPairingThatItNeverHad` |
+| 4135 | [`baton down` exited 0 while a supervisor ran an edge](bug-4135-down-missed-a-supervised-edge.md) | Fixed | `TestDownSaysThatASupervisorStillRunsAnEdge` |
+| 4136 | [An upgrade waited for the second node of a retired edge](bug-4136-an-upgrade-waited-for-a-retired-pair.md) | Fixed | `TestNoUpgradeWaitsForTheSecondNodeOfARetiredEdge` |
+| 4137 | [A member that goes deaf just after its claim keeps the edge](the-sounder-member-serves.md#what-is-left) | **Open** | `TestKnownAMemberThatGoesDeafJustAfterItsClaimKeepsTheEdge` |
+| 4138 | [Loss on a card that only the gNBs use moves no member](the-sounder-member-serves.md#what-is-left) | **Open** | None |
+| 4139 | [A restart yielded to a mirror that could not serve](bug-4139-a-restart-yielded-to-a-lame-mirror.md) | Fixed | `TestAMirrorThatCannotServeCountsAsNoneAndIsNotYieldedToInARestart` |
+| 4160 | [A forged message cost a half-rescued UE its session](bug-4031-half-rescued-ues-that-go-back.md) | Fixed | `TestAForgedMessageChangesNothingOfAUEThatAwaitsItsNewKey` |
+| 4161 | [No real edge ever told its core that it had begun afresh](bug-4033-a-rebooted-keeper-got-no-copies.md) | Fixed | See 4033 |
+| 4162, 4163, 4164 | [A captured edge could read any UE's NAS, take its session, and plant or spoil its copy](bug-4162-a-captured-edge.md) | Fixed, from level 7. They close what 2720 had left | `TestACapturedKeeperLearnsNoKeyAndHarmsNoSession`, `TestAUEIsRescuedFromAKeepersCopyHoweverItAnswers` |
+| 4165 | [An edge that came back empty lost sessions of which keepers had copies](bug-4165-an-edge-that-comes-back-empty.md) | Fixed, from level 7 | `TestAnEdgeThatComesBackEmptyGetsItsUEsFromTheirKeepers` |
+| 4166 | [A roamer lost its session with its edge unless a move was announced](bug-4166-a-roamer-lost-its-session-with-its-edge.md) | Fixed, from level 7 | `TestARoamerIsRescuedFromItsKeepersCopy` |
+| 4167 | [Forged copies made an edge refuse genuine records](bug-4167-forged-copies-cost-records.md) | Fixed | `TestAForgedCopyCostsNoRecord` |
+| 4168 | [No keeper has a copy under a UE's new name for 200 ms](bug-3187-a-target-lost-just-after-its-commit.md) | **Open** | `TestAUEKeepsItsSessionThoughItsEdgeIsLostJustAfterItsRenaming` |
+| 4169 | [A surrender withdrew a spare that an edge had woken](bug-4169-a-surrender-withdrew-a-woken-spare.md) | Fixed, from level 7 | `TestASurrenderLeavesTheSpareThatAnEdgeHasWoken` |
+| 4170, 4172 | [A UE whose session had ended was paged late, or never](bug-4170-a-deleted-ue-was-told-late.md) | Fixed. Both fit 3192, and neither is shown to be its cause | `TestAUEThatIsDeletedInAFailedXnHandoverIsSoonTold`, `TestASessionOfAnotherHomeIsNoSuccessor` |
+| 4171 | [Within one shard, the next spare displaces one that has been woken](bug-4169-a-surrender-withdrew-a-woken-spare.md) | **Open** | `TestASpareThatAnEdgeHasWokenOutlastsTheNext` |
+| 4173 | [The fix of 4162 let a stale copy block the next rescue](bug-4162-a-captured-edge.md) | Fixed | `TestACopyThatWasPassedLongAgoCostsNoUEItsNextRescue` |
+| 4174 | [A takeover just after a fresh start left its UEs unpaged](bug-4165-an-edge-that-comes-back-empty.md) | Fixed; not shown to be the cause of the run that suggested it | `TestAnEdgeThatComesBackEmptyGetsItsUEsThoughItIsTakenOverAtOnce` |
+| 4190 | [A hold freed credit that its session had spent](bug-4190-a-hold-trusted-credit-that-had-ended.md) | Fixed | `TestAMonthThatAPhoneNeverHeardOfCoversNoneOfItsHold`, `TestWhatAnEndedBundlePaysFreesNoneOfAHold` |
+| 4191 | [Three more steps grew with what a user had sent](bug-4091-a-curly-apostrophe-stalled-a-home.md#the-same-mistake-elsewhere-4191) | Fixed | `TestAnExpiryDoesNotCopyItsRoute`, `TestSettlingMovesOnlyTheNearerSideOfAnInbox` |
+| 4192 | [A new home forgot what bundles had paid](bug-4192-a-new-home-forgot-what-bundles-had-paid.md) | Fixed | `TestALateCountTakesItsBundleAtANewHomeToo` |
+| 4193 | [A delivered text was reported as expired after a cut](bug-4193-a-delivered-text-expired-in-a-cut.md) | Fixed, but for an election during the cut once the phone has left that core | `TestATextWhoseAnswerIsInACutOffCoreIsNotReportedAsExpired` |
+| 4194 | [Waiting texts made a move of subscribers stall both homes](bug-4194-waiting-texts-stalled-a-move.md) | Fixed | `TestAParcelIsBoundedByItsTextsToo` |
+| 4195 | [A deleted subscriber's address was reused within seconds](bug-4195-a-deleted-subscribers-address-was-reused.md) | Fixed | `TestADeletedSubscribersAddressIsNotReusedWhenItsIMSIIs` |
+| 4196 | [A lost IMS packet has as much data rated as the IMS's](bug-4196-lost-ims-packets-move-data-into-their-group.md) | **Open** | `TestKnownALostIMSPacketMovesNoDataIntoItsGroup` |
+| 4197 | [A gateway's count passed for a rescuer's packets](bug-4020-a-rescued-ue-overdrew.md#a-gateways-count-passed-for-the-rescuers-packets-4197) | Fixed for uplink to gateways | `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit` |
+| 4198 | [A UE that was rescued twice spent a new balance twice](bug-4198-a-second-rescue-spent-a-new-balance-twice.md) | Fixed | `TestANewBalanceIsHeldAtASecondRescueWhileTheFirstIsUnsettled` |
+| 4199 | [A delivered text is `expired` if its edge is cut off](bug-4193-a-delivered-text-expired-in-a-cut.md) | **Open** | `TestKnownADeliveredSMSDoesNotExpireBehindACutOffEdge` |
+| 4220 | [An emergency request waited for a conditional handover](bug-4220-an-emergency-request-waited-for-a-conditional-handover.md) | Fixed | `TestAnEmergencyRequestDoesNotWaitForAConditionalHandover` |
+| 4221 | [An early Handover Required got only an Error Indication](bug-4221-handover-required-at-a-target.md) | Fixed | `TestHandoverRequiredBeforeHandoverNotifyFailsAsAHandover` |
+| 4222 | [A prepaid UE that sent to many phones took its edge's time](bug-4090-many-senders-silenced-an-edge.md) | Fixed | `TestAPrepaidUEThatSendsToManyPhonesHasARationOfCheckpoints` |
+| 4223 | [A UE's checkpoint grows with the phones that it has sent to](bug-4090-many-senders-silenced-an-edge.md) | **Open** | `TestKnownACheckpointGrowsWithThePhonesThatAUEHasSentTo` |
+| 4224 | [A flood of Resumes fills a thin feeder](bug-2914-attaches-filled-a-thin-feeder.md) | **Open** | `TestKnownAFloodOfResumesFillsAThinFeeder` |
+| 4225 | [A UE that came in its edge's first moment was released at once](bug-4225-a-guessed-id-was-released-at-once.md) | Fixed | `TestAUEThatComesBeforeItsEdgeHasASerialKeepsItsConnectionForAWhile` |
+| 4226 | [One dead gNB's pages dropped the calls at 255 others](bug-4226-paging-at-many-gnbs-silenced-an-edge.md) | Fixed | `TestPagesForADeadGNBsUEsFillNoTurn` |
+| 4227 | [Four lists that one UE or gNB could make as long as it liked](bug-4227-what-one-peer-could-pile-up.md) | Fixed | `TestWhatOneUEOrGNBCanHaveAnEdgeKeepIsBounded`, `TestAnAddressThatHasHadManySessionsCostsLittleAndRepeatsNoPacket` |
+| 4228 | [A call is silent if its source core dies after its command](bug-4220-an-emergency-request-waited-for-a-conditional-handover.md#what-is-left-4228) | **Open** | `TestKnownACallIsSilentIfItsSourceCoreDiesAfterItsCommand` |
+| 4250 | [Confirmed changes were missing from the audit log](bug-4250-confirmed-changes-missed-the-audit-log.md) | Fixed | `TestNoChangeIsConfirmedBeforeTheAuditLogHasItsOutcome` |
+| 4251 | [A mailbox read as empty while its subscriber changed homes](bug-4251-a-mailbox-read-empty-during-a-move.md) | Fixed | `TestAMailboxIsNotReadAtAHomeThatItsSubscriberHasLeft` |
+| 4252 | [Adding a shard raised a critical alert](bug-4252-a-new-shard-paged-the-operator.md) | Fixed | The alerts' own cases |
+| 4253 | [A move to the first home broke changes of plans, and texts](bug-4253-a-move-to-the-first-home-broke-plans.md) | Fixed | `TestAChangeThatIsNoBatchOutlastsAMoveToTheFirstHome` |
+| 4254 | [A partner that failed every roamer raised no warning](bug-4254-a-failing-partner-raised-no-warning.md) | Fixed | `TestOnlyWhatAnOperatorMustMendRaisesAWarning` |
+| 4255 | [`notify` ignored a long `Retry-After`, or a date](bug-4255-a-long-retry-after-was-ignored.md) | Fixed | `TestALongRetryAfterOutlastsItsRound` |
+| 4256 | [freeDiameter refused a node's certificate](bug-4256-no-origin-host-in-a-nodes-certificate.md) | Fixed | `TestANodesCertificateHasItsNameInDiameter` |
+| 4257 | [Segments reached Kannel garbled](bug-4257-segments-reached-kannel-garbled.md) | **Open** for segments that come apart | `TestAClientGetsSegmentsInCodingsThatItCanJoin` |
+| 4258 | [A home's outage doubled Kannel's waiting texts](bug-4258-an-outage-doubled-kannels-texts.md) | **Open** for the one request that is under way | `TestASubmitBehindAStuckRequestIsRefusedForNow` |
+| 4259 | [A restore could choose IMS ranges that held the gNBs](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | Fixed; never released | `TestChosenRangesHoldNoGNB` |
+| 4260 | [The end of an inbox's page gave a long text two codings](bug-4257-segments-reached-kannel-garbled.md#a-pages-end-4260) | Fixed | `TestAPagesEndCutsNoLongText` |
+| 4261 | [A second restore cannot choose IMS ranges](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | **Open** | None |
+| 4262 | [UEs that another edge served counted as forgotten for an hour](bug-4023-all-is-well-while-ues-are-unserved.md) | Fixed; never released | `TestAForgottenUEThatNeverAnswersSoonCountsNoMore` |
+| 4263 | [A pair can lose sessions that one member would keep](another-reading-of-level-7.md) | **Open** | None |
+| 4264 | [A UE that leaves unannounced is out of reach for 41 s](another-reading-of-level-7.md) | **Open** | None |
+| 4265 | [A pair with a robbed mirror runs unpaired in a storm](another-reading-of-level-7.md) | **Open** | None |
+| 4280 | [A redial on the same ports was listed as a drop](bug-4019-histories-invent-losses-and-drops.md) | Fixed | `TestARedialOnTheSamePortsIsNoDrop` |
+| 4281 | [Lost voice was listed as lost data](bug-4019-histories-invent-losses-and-drops.md) | Fixed | `TestLostVoiceIsNoLossOfData` |
+| 4282 | [The wait for a new gateway node's Ack was counted as silence](bug-4282-a-gateways-hiccup-lists-false-drops.md) | Fixed | `TestTheWaitForANewGatewayNodesAckIsNoSilence` |
+| 4283 | [A short stay at another gateway node was listed as a drop](bug-4282-a-gateways-hiccup-lists-false-drops.md) | Fixed | `TestACallThatIsSoonInvitedBackWasNotSilent` |
+| 4284 | [A history blamed a lost gNB on the phone](bug-4284-a-lost-gnb-is-blamed-on-the-phone.md) | Fixed | `TestAHistoryBlamesALostGNB` |
+| 4285 | [One loss was listed two to four times](bug-4285-a-loss-is-listed-twice.md) | Fixed | `TestALossThatIsReportedTwiceHasOneLine` |
+| 4286 | [An uplink loss names the wrong packets or time](bug-4286-a-loss-names-the-wrong-packets.md) | **Open**; no fix tried | `TestAFewLostFramesAreNoLossOfLaterData` |
