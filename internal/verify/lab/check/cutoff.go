@@ -68,6 +68,9 @@ func (l *life) judgeRefusals() {
 	}
 }
 
+// throughAnEdge is how long a core's last packet may take through an edge's turn and its mirror's commit.
+const throughAnEdge = 30 * time.Millisecond
+
 // judgeExpiry judges every cut-off of one of the phone's owners that outlasted the lease.
 func (l *life) judgeExpiry() {
 	promise := &l.out.Promises.CutOff
@@ -80,6 +83,9 @@ func (l *life) judgeExpiry() {
 		for _, cut := range l.reach(o.core).cutOff {
 			lease := slices.Max(l.world.leases(period{cut.From, cut.From}))
 			expired := period{cut.From.Add(lease + l.transit(o.core)), cut.Until}
+			if l.standard() {
+				expired.From = expired.From.Add(throughAnEdge)
+			}
 			if len(l.ownedBy(o.core).overlapping(expired)) == 0 {
 				continue
 			}

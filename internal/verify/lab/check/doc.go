@@ -119,6 +119,7 @@
 // excuses nothing. A shard that restarts whole while it is cut off has no lease until its link returns. The 2 s and the 3 s of
 // `cut_off` include the checker's margin. A core refuses within 1.5 s, and counts its lease from its last renewal before the cut. The
 // deadlines of `cut_off` and the 20 ms of `profile_order` also allow for the radio's delay and the crowd's worst lag.
+// The end of a lease allows a standard UE's last packet 30 ms more, to pass its edge.
 //
 // What no phone can see is not judged. A second owner that never speaks to the phone goes unnoticed, as does a core that still serves
 // an epoch which the phone has renounced, and so does a lagging replica's old profile version, which the phone discards.
