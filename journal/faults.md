@@ -1286,3 +1286,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4284 | [A history blamed a lost gNB on the phone](bug-4284-a-lost-gnb-is-blamed-on-the-phone.md) | Fixed | `TestAHistoryBlamesALostGNB` |
 | 4285 | [One loss was listed two to four times](bug-4285-a-loss-is-listed-twice.md) | Fixed | `TestALossThatIsReportedTwiceHasOneLine` |
 | 4286 | [An uplink loss names the wrong packets or time](bug-4286-a-loss-names-the-wrong-packets.md) | **Open**; no fix tried | `TestAFewLostFramesAreNoLossOfLaterData` |
+| 4267 | [The lab failed a core for its last packet's time in an edge](bug-4267-a-leases-last-packet-in-an-edge.md) | Fixed in the checker | None |
