@@ -1105,7 +1105,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3184 | A stalled gateway numbered its backlog with no gap, so the downlink's drop was in no history | [Fixed](what-a-witness-of-a-drop-knows.md) | The same |
 | 3185 | An edge that lost its memory, and was back within 400 ms, left its dropped calls out of their histories | [Fixed](what-a-witness-of-a-drop-knows.md): it says that it has begun afresh | The same |
 | 3186 | A leader that was cut off delivered its word of an edge's stop late, and the drops were dated late | [Fixed](what-a-witness-of-a-drop-knows.md): the edge's own phones report a short stop | The same |
-| 3187 | [A UE lost its session if its target was lost just after the commit](bug-3187-a-target-lost-just-after-its-commit.md) | Fixed | `TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove` |
+| 3187 | [A UE lost its session if its target was lost just after the commit](bug-3187-a-target-lost-just-after-its-commit.md) | **Open** for a death as a conditional handover ends | `TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove` |
 | 3189 | The first form of the fix of 2872 listed a restart between two calls as a drop, by a checkpoint of the first | Fixed: a call's end is checkpointed | `TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop` |
 | 3190 | `TestAHistoryHasTheDataThatWasLost` failed once a handover's timing had shifted. It asked for a packet that the simulated UE had dropped between two gNBs. | The test was wrong: no edge ever had that packet | The same |
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |

@@ -51,3 +51,4 @@ Two checks of histories and two of quarantined addresses were wider than their r
 - By the code: `--accept-loss` gives no margin to subscribers that were created in the lost time; one text that always gets SMPP status 0x08 blocks its inbox; gNBs that share an N3 address share their Echo Responses.
 - 3,000 roamers at a partner 300 ms away needed up to five attempts. One more would cost a real UE 12 minutes.
 - `TestAUEWithLittleCreditKeepsItsSessionThoughItsSourceMissesTheRejection` failed for some builds, as a new edge released its first UE. That is 4225.
+- `TestPodsKeepEveryPromiseAndAMonitorSeesItsStall` failed once, with 119 handovers of 120, while two sweeps of seeds ran beside it. Its nodes stalled, its lab read 206 ms late, and every promise held.
