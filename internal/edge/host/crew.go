@@ -21,8 +21,8 @@ const (
 	lingerFor = 200 * time.Microsecond
 	// firstFrameTakes is how long a lane needs for that of a call which it has restored.
 	firstFrameTakes = 10 * time.Microsecond
-	// uesPerLane is about what one loop can move in a second.
-	uesPerLane = 4096
+	// A UE has its lane before it calls, and all may call at once. The calls of uesPerLane then make about workPerThread in a turn.
+	uesPerLane = 512
 )
 
 // crew implements edge.Crew, for one job of each lane at most.
@@ -104,16 +104,25 @@ func (c *crew) share(first, jobs, threads int, do func(job int)) time.Duration {
 	s.left.Store(int32(jobs - first))
 	c.present.Store(s)
 	c.shifts++
-	for i := range threads - 1 {
+	c.call(threads - 1)
+	s.work(0)
+	c.join(s)
+	return time.Duration(s.took.Load())
+}
+
+func (c *crew) call(helpers int) {
+	for i := range helpers {
 		c.helpers[i].Ring()
 	}
-	s.work(0)
+}
+
+// join returns once the shift's last job has ended.
+func (c *crew) join(s *shift) {
 	for began := time.Now(); s.left.Load() > 0; {
 		if time.Since(began) >= lingerFor {
 			c.loop.Wait(time.Hour)
 		}
 	}
-	return time.Duration(s.took.Load())
 }
 
 // work does a thread's own jobs, and then those that are left, from the thread that wakes last. It reports whether it has ended the shift.
