@@ -16,7 +16,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
-	"baton/internal/edge"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/proxy"
@@ -32,8 +31,10 @@ const (
 	showEvery = 100 * time.Millisecond
 	// A member that is told to end waits leavePatience at most for a takeover, its own or the other's.
 	leavePatience = time.Second
-	// An edge is in a storm for stormFor after stormMoves between two of its reports.
-	stormMoves, stormFor = 50, 3 * time.Second
+	// An edge is in a storm if it has stormMoves between two of its reports, or a window opens within stormLead.
+	stormMoves, stormLead = 50, reportEvery * 3 / 2
+	// It has no time for a slow mirror until spareAfter has passed with no storm, and no packet that is stale.
+	spareAfter = 3 * time.Second
 	// lookEvery is how often a loop that must wait for the gate looks again.
 	lookEvery = 200 * time.Microsecond
 )
@@ -51,7 +52,7 @@ type gate struct {
 	frames          sync.Pool
 	yields, leaving atomic.Bool
 	stop            atomic.Bool
-	stormUntil      atomic.Int64
+	pressedUntil    atomic.Int64
 	stoppedIn       atomic.Uint64 // the last pairing in which it has given way
 
 	// For the loop.
@@ -152,7 +153,7 @@ func (g *gate) run() {
 		batch := g.conn.Read(0, due)
 		now := mono.Now()
 		m.Woke(now, sleptAt, due)
-		m.SetStorm(now < mono.Time(g.stormUntil.Load()))
+		m.SetPressed(now < mono.Time(g.pressedUntil.Load()) && !g.leaving.Load())
 		m.SetLame(g.addresses.Lame())
 		m.SetTopology(g.latest.Load())
 		for i := 0; i < len(batch) && !g.lab.Cut(); i++ {
@@ -210,7 +211,7 @@ func (g *gate) flush() (due mono.Time) {
 }
 
 // Next implements udp.Witness.
-func (g *gate) Next(label udp.Label) bool { return g.pieces.Begins(label) }
+func (g *gate) Next(label udp.Label) bool { return g.member.IsPaired() && g.pieces.Begins(label) }
 
 // Leaving implements udp.Witness. The member may have been paused, and its successor have taken the rest off the bills.
 func (g *gate) Leaving(turn uint64) bool {
@@ -251,7 +252,7 @@ func (g *gate) show(now mono.Time) {
 		return
 	}
 	g.showAt = now.Add(showEvery)
-	s := &standing{member: g.Member.Replica(), role: m.Role(), partner: m.Partner(), trouble: m.Trouble(), counters: maps.Clone(g.past)}
+	s := &standing{member: g.Member.Replica(), role: m.Role(), partner: m.Partner(), trouble: m.Trouble(), couldPair: m.CouldPair(), counters: maps.Clone(g.past)}
 	m.Counters(s.counters)
 	g.Health.standing.Store(s)
 	g.standing.Store(s)
@@ -292,13 +293,17 @@ func (l *loop) keepDocuments() {
 	}
 }
 
-// noteStorm follows each report.
-func (l *loop) noteStorm(now mono.Time, c *edge.Counters) {
-	moves := c[edge.HandoversIn] + c[edge.HandoversOut] + c[edge.IdleMovesIn] + c[edge.IdleMovesOut]
-	if l.gate != nil && moves-l.moves >= stormMoves {
-		l.gate.stormUntil.Store(int64(now.Add(stormFor)))
+// storm is what the loop knew at its last report.
+type storm struct {
+	moves  uint64
+	isNear bool
+}
+
+// pressGate follows each turn's packets.
+func (l *loop) pressGate(now mono.Time) {
+	if l.gate != nil && (l.waited >= staleAfter || now < l.pressure.until || l.storm.isNear || l.edge.Moves()-l.storm.moves >= stormMoves) {
+		l.gate.pressedUntil.Store(int64(now.Add(spareAfter)))
 	}
-	l.moves = moves
 }
 
 // settleLastPiece passes on the deposed member's word, once.
@@ -360,6 +365,14 @@ func (g *gate) await(patience time.Duration, done func() bool) bool {
 		}
 	}
 	return true
+}
+
+// pairToLeave goes on serving, once the process has been told to end, until a mirror that it has done without could take over.
+func (l *loop) pairToLeave() {
+	g := l.gate
+	for giveUp := mono.Now().Add(leavePatience); g != nil && g.standing.Load().couldPair && !l.deposed() && mono.Now() < giveUp; {
+		l.turn(giveUp)
+	}
 }
 
 // yield follows the loop's last ordinary turn. It returns when the mirror has taken over, or will not.

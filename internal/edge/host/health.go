@@ -53,11 +53,12 @@ const heapPerRecord = 3
 
 // standing is how a member of a pair is.
 type standing struct {
-	member   int
-	role     pair.Role
-	partner  pair.Partner
-	trouble  string
-	counters map[string]uint64
+	member    int
+	role      pair.Role
+	partner   pair.Partner
+	trouble   string
+	couldPair bool
+	counters  map[string]uint64
 }
 
 // differs reports whether an operator would see a difference.
@@ -164,7 +165,7 @@ func (l *loop) report(now mono.Time) {
 	l.shown = l.Health.standing.Load()
 	l.shown.describe(&r.report)
 	l.Health.last.Store(r)
-	l.noteStorm(now, &status.Counters)
+	l.storm = storm{l.edge.Moves(), l.edge.WindowOpens(now, stormLead)}
 	l.addresses.SetTags(l.front.Tags())
 	l.edge.Proxy().Report(now, r.report.Message(l.topology.LevelInForce()))
 	l.reportAt = now.Add(reportEvery)

@@ -58,7 +58,7 @@ type loop struct {
 	shown *standing // in its last report
 
 	awaitsLastPiece bool
-	moves           uint64 // at its last report
+	storm           storm
 	namesMirrored   bool
 	mirrorNamesAt   mono.Time
 
@@ -132,6 +132,7 @@ func (l *loop) turn(limit mono.Time) {
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed || l.pressure.haste(now) > 0 {
 		l.press(now)
 	}
+	l.pressGate(now)
 	l.edge.SetHaste(l.pressure.haste(now))
 	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)

@@ -87,6 +87,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 		l.turn(mono.Never)
 		l.giveWay(ctx)
 	}
+	l.pairToLeave()
 	l.emptyIntakes()
 	if g != nil && g.standing.Load().yieldsAt(context.Cause(ctx)) {
 		g.yield()

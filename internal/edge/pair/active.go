@@ -56,7 +56,7 @@ type active struct {
 	yieldedAt mono.Time // when it first told its mirror so, in this pairing
 
 	notWorseAt mono.Time
-	inStorm    bool
+	pressed    bool
 	shuns      bool   // its mirror, for being slow
 	givesWay   string // why, if it does
 	stopped    bool   // its loop has, for that
@@ -185,10 +185,13 @@ func (m *Member) Left(turn uint64) {
 		isNews, a.gate = isNews || a.gate[0].bills, a.gate[1:]
 	}
 	a.left, a.leaving = a.expired.left(turn), progress{}
-	if a.stream != nil && isNews {
+	if isNews && m.IsPaired() {
 		m.link.hurry()
 	}
 }
+
+// IsPaired reports whether the mirror may take over, and so must be told at once which packets have left.
+func (m *Member) IsPaired() bool { return m.role() == Active }
 
 // Yield asks the mirror to take over, once every turn has left. The loop must have stopped. If that works, the Member is soon Over.
 func (m *Member) Yield() {
@@ -256,11 +259,12 @@ func (m *Member) seekMirror() {
 	}
 	switch s := a.stream; {
 	case m.link.heardAt == 0 || unheard > activePatience || p.role >= Resuming || p.format != records.Format || a.yielding:
+	case a.shuns: // a stream that it has goes on, so that it needs no new copy
 	case s == nil:
 		a.streams++
 		a.stream = &stream{number: a.streams}
 		m.counts.copies++
-	case s.whole && s.end()-s.acked < window && m.silent < activePatience/2 && m.now >= a.pairAt && !a.shuns && p.pairing == 0:
+	case s.whole && s.end()-s.acked < window && m.silent < activePatience/2 && m.now >= a.pairAt && p.pairing == 0:
 		if chosen := m.chooseWitnesses(); len(chosen) > 0 {
 			m.enter(terms{witness.PairingID(m.random.Uint64() | 1), chosen})
 		}

@@ -14,12 +14,12 @@ import (
 //	no carrier   the active member yields at once, and a mirror takes nothing from one that only stalls
 //	heavy loss   the mirror takes the active member for silent, since that may not hear it
 //	stolen time, or less loss: the active member yields after a while, and after longer each time.
+//
+// Every turn waits for the mirror, so a slow one adds its stalls to the active member's own. An edge that has no time to spare
+// goes on without it, unless it needs that mirror to take over.
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other.
 	slowSteal mono.Steal = 20
-	// Every message waits for the mirror. So in a storm, a slow one that loses uselessSteal is left unpaired. It could not carry the calls,
-	// and the UEs that move have copies at their targets.
-	uselessSteal mono.Steal = 45
 	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
 	// So the next wait is worseFactor times as long, until worseForgotten has passed.
 	worseFor, worseFactor, worseForgotten = time.Second, 8, time.Hour
@@ -62,8 +62,8 @@ type machine struct {
 // SetLame says why packets for the edge's addresses cannot reach this machine, or nothing if they can.
 func (m *Member) SetLame(why string) { m.machine.lame = why }
 
-// SetStorm says whether many UEs are moving to or from the edge.
-func (m *Member) SetStorm(is bool) { m.active.inStorm = is }
+// SetPressed says whether the edge has no time to spare: it is in a storm, or behind with its packets.
+func (m *Member) SetPressed(is bool) { m.active.pressed = is }
 
 // Woke takes each sleep of the Member's goroutine, which was to end at due.
 func (m *Member) Woke(now, sleptAt, due mono.Time) { m.machine.steal.Woke(now, sleptAt, due) }
@@ -108,15 +108,17 @@ func (m *Member) compare() {
 	if !own.isWorseThan(mirror) || !m.link.hears(m.now) {
 		a.notWorseAt = m.now
 	}
-	a.shuns = a.inStorm && mirror.isSlowBeside(own) && mirror.isWorseThan(own) && (a.shuns || mirror.steal >= uselessSteal)
 	if past.gaveWayAt == 0 || m.now.Sub(past.gaveWayAt) > worseForgotten {
 		past.worseWait = worseFor
 	}
+	isDue := m.now.Sub(a.notWorseAt) >= past.worseWait
+	isSlow := mirror.steal >= slowSteal || a.shuns && mirror.steal >= mono.MuchSteal
+	a.shuns = a.pressed && isSlow && !isDue && own.lame == "" && a.givesWay == "" && !a.yielding
 	switch {
 	case a.givesWay != "" || m.Role() != Active || m.claims || a.wantsOut || !mirror.known || mirror.lame != "":
 	case own.lame != "":
 		a.givesWay = own.lame
-	case m.now.Sub(a.notWorseAt) >= past.worseWait:
+	case isDue:
 		a.givesWay = fmt.Sprintf("it %v; its mirror %v", own, mirror)
 		past.worseWait, past.gaveWayAt = min(worseFactor*past.worseWait, worseForgotten), m.now
 	}
@@ -176,8 +178,11 @@ func (m *Member) awaitMirror() (next mono.Time) {
 	case p.suspectsAt == 0:
 		p.suspectsAt, p.askAt = m.now, m.now
 	}
-	if p.couldClaim(m.seat.terms, p.suspectsAt) {
-		return m.await(activePatience)
+	switch a := &m.active; {
+	case !p.couldClaim(m.seat.terms, p.suspectsAt):
+		return m.await(lossyPatience)
+	case (a.yielding || a.stopped) && m.link.partner.health.steal >= slowSteal: // it has stopped for this mirror, whose stalls are known
+		return m.await(yieldPatience)
 	}
-	return m.await(lossyPatience)
+	return m.await(activePatience)
 }

@@ -128,23 +128,73 @@ func TestASlowMemberGivesWayToASoundOneAndToNoOther(t *testing.T) {
 	}
 }
 
-// Bug 4046.
-func TestOnlyAStormLeavesAMirrorUnpairedThatHasLostMostOfItsTime(t *testing.T) {
-	for _, share := range []float64{0.25, 0.7} {
-		y := settledToy(t, 3)
-		active, mirror := y.awaitPair(ms)
-		mirror.Rob(share, always)
-		y.run(5 * time.Second)
-		y.awaitPair(time.Second)
-		active.Member().SetStorm(true)
-		y.run(100 * ms)
+// Bugs 4046 and 4340.
+func TestOnlyAPressedEdgeDoesWithoutAMirrorThatIsSlow(t *testing.T) {
+	for _, c := range []struct {
+		ofActive, ofMirror float64
+		silence            time.Duration // zero if it keeps its mirror
+	}{{0, 0.08, 0}, {0, 0.25, 3 * ms}, {0, 0.7, 3 * ms}, {0.3, 0.3, 43 * ms}, {0.6, 0.6, 43 * ms}} {
+		y, active, _ := robbedToy(t, c.ofActive, c.ofMirror)
+		active.Member().SetPressed(true)
+		y.run(200 * ms)
 		y.silence = 0
-		if y.run(2 * time.Second); (y.silence < 3*ms && strings.Contains(active.Trouble(), "too slow")) != (share > 0.5) {
-			t.Errorf("beside a mirror that loses %v it is silent for %v, and says %q", share, y.silence, active.Trouble())
+		pairings := countOf(active, "edge_pairings")
+		y.run(3 * time.Second)
+		if shuns := strings.Contains(active.Trouble(), "too slow"); shuns != (c.silence > 0) || shuns && (y.silence > c.silence || countOf(active, "edge_pairings") > pairings) {
+			t.Errorf("%+v: it is silent for %v, and says %q", c, y.silence, active.Trouble())
 		}
-		active.Member().SetStorm(false)
-		y.awaitPair(time.Second)
+		active.Member().SetPressed(false)
+		if y.awaitPair(time.Second); countOf(active, "edge_copies") != 1 || y.lineages[0].successors != 0 {
+			t.Errorf("%+v: there were %d copies and %d takeovers", c, countOf(active, "edge_copies"), y.lineages[0].successors)
+		}
 	}
+}
+
+// Bug 4340.
+func TestAPressedMemberPairsWithASlowMirrorToGiveWayToIt(t *testing.T) {
+	for name, worsen := range map[string]func(*pairtest.Machine){
+		"no carrier": func(m *pairtest.Machine) { m.Unplug(time.Hour) },
+		"slower":     func(m *pairtest.Machine) { m.Rob(0.85, always) },
+		"lossy":      func(m *pairtest.Machine) { m.Rob(0.25, always); m.Lose(0.15, time.Hour) },
+	} {
+		y, active, mirror := robbedToy(t, 0, 0.25)
+		active.Member().SetPressed(true)
+		y.run(200 * ms)
+		worsen(active)
+		if y.run(12 * time.Second); !mirror.Role().Serves() || y.lineages[0].successors != 1 {
+			t.Errorf("%s: the sounder member is %v, after %d takeovers", name, mirror.Role(), y.lineages[0].successors)
+		}
+	}
+}
+
+// Bug 4340.
+func TestAYieldWaitsOutTheStallOfAMirrorThatIsKnownToBeSlow(t *testing.T) {
+	y, active, mirror := robbedToy(t, 0, 0.3)
+	y.awaitPair(time.Second)
+	mirror.Pause(45 * ms)
+	y.run(3 * ms)
+	active.Yield()
+	if y.run(150 * ms); !mirror.Role().Serves() {
+		t.Errorf("the mirror is %v", mirror.Role())
+	}
+}
+
+// robbedToy has lost those shares of each member's time for long enough to know it.
+func robbedToy(t *testing.T, ofActive, ofMirror float64) (y *toy, active, mirror *pairtest.Machine) {
+	y = settledToy(t, 3)
+	active, mirror = y.awaitPair(ms)
+	if mirror.Rob(ofMirror, always); ofActive > 0 {
+		active.Rob(ofActive, always)
+	}
+	y.run(5 * time.Second)
+	y.awaitPair(time.Second)
+	return y, active, mirror
+}
+
+func countOf(m *pairtest.Machine, name string) uint64 {
+	counts := map[string]uint64{}
+	m.Counters(counts)
+	return counts[name]
 }
 
 func TestMembersThatAreSlowOnlyWhileTheyServeSoonStopTakingTurns(t *testing.T) {

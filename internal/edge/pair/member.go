@@ -186,7 +186,22 @@ func (m *Member) Dismissed() bool { return m.dismissed }
 
 // Trouble returns what the operator has to mend, if anything, for the edge to have a mirror.
 func (m *Member) Trouble() string {
-	partner := m.topology.NodeName(m.self.Shard().Node(1 - m.self.Replica()))
+	why := m.obstacle()
+	if why == "" && m.Role() == Alone && m.active.shuns {
+		return "the machine of " + m.partnerName() + " is too slow for its load"
+	}
+	return why
+}
+
+// CouldPair reports whether it serves alone, and would soon have a mirror if it had time to spare.
+func (m *Member) CouldPair() bool { return m.Role() == Alone && m.obstacle() == "" }
+
+func (m *Member) partnerName() string {
+	return m.topology.NodeName(m.self.Shard().Node(1 - m.self.Replica()))
+}
+
+func (m *Member) obstacle() string {
+	partner := m.partnerName()
 	switch heard := m.link.hears(m.now); {
 	case !m.seat.serves && m.machine.lame != "":
 		return m.machine.lame
@@ -194,8 +209,6 @@ func (m *Member) Trouble() string {
 		return partner + " could not serve: " + m.link.partner.health.lame
 	case m.Role() == Active || m.Role() == Mirror:
 		return ""
-	case heard && m.active.shuns:
-		return "the machine of " + partner + " is too slow for a storm"
 	case !heard && m.link.forgedLately(m.now):
 		return partner + " has other credentials; renew the edge's, and give them to both members"
 	case heard && m.link.partner.format != records.Format:
