@@ -211,9 +211,7 @@ func (c *Crowd) arriveVoice(now mono.Time, pkt *packet) bool {
 		if !s.answered && c.opposite(s).answered {
 			c.progress.CallsUp++
 		}
-		s.hearUnsent(now, c.log)
-		s.hear(now, c.log)
-		s.unsent = s.talk.unsentAfter(turnOf(pkt.due))
+		s.hearFrame(now, turnOf(pkt.due), c.log)
 	}
 	return first
 }

@@ -29,18 +29,18 @@ type stream struct {
 	live     bool // dialled, and not hung up
 	answered bool // heard since it was dialled
 	watchers uint8
-	unsent   uint8 // the turns with no frame, after the last that was heard
 
 	counts  history.FrameCounts
 	highest uint64 // the latest turn of the stream whose packet has arrived
 	arrived uint32 // the highest frame that has
 	stopped bool   // it was hung up for a bar or an empty balance
 
-	last       mono.Time // when it was last heard, or else dialled
-	watchUntil mono.Time
-	longest    time.Duration
-	newest     int // the index of the last time of hearing
-	delays     delays
+	last        mono.Time // when it was last heard, or else dialled
+	unsentUntil mono.Time // the end of the turns with no frame, after the newest that was heard
+	watchUntil  mono.Time
+	longest     time.Duration
+	newest      int // the index of the last time of hearing
+	delays      delays
 
 	// A frame needs all of the above, and one word each of the next two.
 	seen      [seenFrames / 64]uint64
@@ -173,5 +173,5 @@ func (s *stream) hangUp(now mono.Time, log *history.Log) {
 		e.Since = s.last
 		log.Add(e)
 	}
-	s.live, s.answered = false, false
+	s.live, s.answered, s.unsentUntil = false, false, 0
 }

@@ -56,13 +56,27 @@ func (t talk) unsentAfter(turn uint64) (turns uint8) {
 	return turns
 }
 
-// hearUnsent counts the turns that had no frame, after the last that was heard, as heard on time up to now.
+// hearFrame notes the first copy of a turn's frame. One that has been overtaken says nothing of the turns after the newest.
+func (s *stream) hearFrame(now mono.Time, turn uint64, log *history.Log) {
+	s.hearUnsent(now, log)
+	s.hear(now, log)
+	if turn == s.highest {
+		s.unsentUntil = now.Add(time.Duration(s.talk.unsentAfter(turn)) * history.FrameSpacing)
+	}
+}
+
+// hearUnsent counts the turns that had no frame, after the newest that was heard, as heard on time up to now.
 // A silence is thus how late the next frame that was sent came, and one spacing.
 // One that drops the call counts whole, from the last frame that really came.
 func (s *stream) hearUnsent(now mono.Time, log *history.Log) {
-	survives := now.Sub(s.last) <= history.DropSilence
-	for ; survives && s.unsent > 0 && s.last.Add(history.FrameSpacing) <= now; s.unsent-- {
-		s.hear(s.last.Add(history.FrameSpacing), log)
+	if now.Sub(s.last) > history.DropSilence {
+		return
 	}
-	s.unsent = 0
+	for s.last < s.unsentUntil {
+		at := min(s.last.Add(history.FrameSpacing), s.unsentUntil)
+		if at > now {
+			return
+		}
+		s.hear(at, log)
+	}
 }
