@@ -28,6 +28,8 @@ type orbit struct {
 	*rig
 	dice   *rand.Rand
 	places map[netip.AddrPort]place
+	pauses bool                       // each end talks for half of the time
+	sentAt map[*direction][]mono.Time // by number
 }
 
 // place is a plane, a ground site, or neither for a gateway.
@@ -42,7 +44,7 @@ func newOrbit(t *testing.T) *orbit {
 	file.Spread(3)
 	file = withEdges(file, federation.Access{}, federationtest.Other.Core())
 	third := federationtest.AddEdge(&file, federationtest.Ground.Core(), 4)
-	o := &orbit{newRigOf(t, file, nil), rand.New(rand.NewPCG(1, 2)), map[netip.AddrPort]place{}}
+	o := &orbit{rig: newRigOf(t, file, nil), dice: rand.New(rand.NewPCG(1, 2)), places: map[netip.AddrPort]place{}, sentAt: map[*direction][]mono.Time{}}
 	o.c1 = o.listedCell(o.newSite(third), 0)
 	o.forwardData()
 	o.c1.Forwards, o.c1.VoiceAtOnce, o.network.Radio = true, true, 4*ms+ms/2
@@ -79,18 +81,26 @@ func (a place) delayTo(b place) time.Duration {
 
 func (o *orbit) within(d time.Duration) time.Duration { return time.Duration(o.dice.Int64N(int64(d))) }
 
-// speak has a frame sent every 20 ms, at a phase of its own.
-func (o *orbit) speak(send func()) {
+// speak has a frame sent every 20 ms, at a phase of its own. In a pause it leaves out seven of eight.
+func (o *orbit) speak(d *direction, send func()) {
+	const spurt, descriptorEvery = 51, 8
+	turn := 0
+	if o.pauses {
+		turn = o.dice.IntN(2 * spurt * descriptorEvery)
+	}
 	var frame func()
 	frame = func() {
-		send()
+		if turn++; !o.pauses || turn/spurt%2 == 0 || turn%descriptorEvery == 0 {
+			o.sentAt[d] = append(o.sentAt[d], o.Now())
+			send()
+		}
 		o.After(frameEvery, frame)
 	}
 	o.After(o.within(frameEvery), frame)
 }
 
 func (o *orbit) speakTo(from, to *phone) {
-	o.speak(func() {
+	o.speak(&to.down, func() {
 		from.Send(o.packet(to, from.Address, to.Address, to.down.sent, true))
 		to.down.sent++
 	})
@@ -110,6 +120,23 @@ func gapSince(since mono.Time, ways ...*direction) (gap time.Duration) {
 		for i := 1; i < len(d.heard); i++ {
 			if d.heard[i].at > since {
 				gap = max(gap, d.heard[i].at.Sub(d.heard[i-1].at)-frameEvery)
+			}
+		}
+	}
+	return gap
+}
+
+// gapInTalk is gapSince, less the turns after the newest frame in which its sender had nothing to say.
+func (o *orbit) gapInTalk(since mono.Time, ways ...*direction) (gap time.Duration) {
+	for _, d := range ways {
+		sentAt, newest := o.sentAt[d], d.heard[0]
+		for i, a := range d.heard[1:] {
+			unsent := sentAt[min(newest.number+1, len(sentAt)-1)].Sub(sentAt[newest.number]) - frameEvery
+			if a.at > since {
+				gap = max(gap, a.at.Sub(max(d.heard[i].at, newest.at.Add(unsent)))-frameEvery)
+			}
+			if a.number > newest.number {
+				newest = a
 			}
 		}
 	}
@@ -137,8 +164,8 @@ func (o *orbit) storm(kinds map[string][]session.Cell, cut bool) map[string][]ti
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		for _, ends := range calls[kind] {
 			if p, q := ends[0], ends[len(ends)-1]; p == q {
-				o.speak(func() { o.sendUp(p, true) })
-				o.speak(func() { o.sendDown(p, p.Address, true) })
+				o.speak(&p.up, func() { o.sendUp(p, true) })
+				o.speak(&p.down, func() { o.sendDown(p, p.Address, true) })
 				ways[p] = []*direction{&p.up, &p.down}
 			} else {
 				o.speakTo(p, q)
@@ -167,26 +194,31 @@ func (o *orbit) storm(kinds map[string][]session.Cell, cut bool) map[string][]ti
 	for kind, all := range calls {
 		for _, ends := range all {
 			o.require(!slices.ContainsFunc(ends, func(p *phone) bool { return p.Handovers != 1 }), "a call %s has not moved", kind)
-			gaps[kind] = append(gaps[kind], gapSince(began, ways[ends[0]]...))
+			gaps[kind] = append(gaps[kind], o.gapInTalk(began, ways[ends[0]]...))
 		}
 		slices.Sort(gaps[kind])
 	}
 	return gaps
 }
 
-// Faults 2950 and 2951. journal/what-the-gap-waits-for.md derives the bounds. Under a cut, the last state reaches the ground 15 ms later.
+// Faults 2950, 2951 and 4381. journal/what-the-gap-waits-for.md derives the bounds. Under a cut, the last state reaches the ground 15 ms later.
 func TestEachKindOfCallMovesWithinItsGap(t *testing.T) {
 	kinds := map[string][]session.Cell{
 		"to a plane": {toPlane}, "to the ground": {toGround},
 		"with both ends to a plane": {toPlane, toPlane}, "with both ends to the ground": {toGround, toGround}, "with an end to each": {toPlane, toGround},
 	}
 	for name, c := range map[string]struct {
-		cut   bool
-		worst time.Duration
-	}{"with whole feeders": {false, 35 * ms}, "with the source's feeders cut": {true, 40 * ms}} {
+		cut, pauses bool
+		worst       time.Duration
+	}{
+		"with whole feeders": {false, false, 35 * ms}, "with the source's feeders cut": {true, false, 40 * ms},
+		"with those cut, and pauses of speech": {true, true, 50 * ms}, // a spurt may begin just as its UE leaves
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			gaps := newOrbit(t).storm(kinds, c.cut)
+			o := newOrbit(t)
+			o.pauses = c.pauses
+			gaps := o.storm(kinds, c.cut)
 			for _, kind := range slices.Sorted(maps.Keys(gaps)) {
 				median, worst := gaps[kind][len(gaps[kind])/2], slices.Max(gaps[kind])
 				if t.Logf("%s: median %v, worst %v", kind, median.Round(ms/10), worst.Round(ms/10)); worst > c.worst {

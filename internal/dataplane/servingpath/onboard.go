@@ -25,6 +25,7 @@ type partner struct {
 	shard     session.ShardID // of this core, that last had it
 	id        session.ID      // if that is this shard
 	phase     session.Phase
+	briefedIn uint32 // see briefTarget
 	foundAt   mono.Time
 	servedAt  mono.Time
 	soughtAt  mono.Time

@@ -15,8 +15,9 @@ import (
 //
 // Between two ground cores there is no shortcut. It would save no feeder, and have each node send to every other.
 
-// rehearseEvery is how many frames apart a source tells a target that is only staged, so that its links are open in time.
-const rehearseEvery = 64
+// rehearseEvery is how often a source tells a target that is only staged, so that its links are open in time. With a pause of speech
+// added, it is within the eager searches.
+const rehearseEvery = 5 * seekEvery / 4
 
 // A place that has stopped answering is tried in the next eagerSeeks searches for the receiver, and then in one of every idleSeeks.
 const (
@@ -86,10 +87,11 @@ func (p *Path) isGround(s session.ShardID) bool {
 
 // briefTarget follows a voice frame, and tells the sender's next shard each place of its partner.
 func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
-	if b.Grant.Target == 0 || f.Packet.Class != frame.Voice || !p.movesNext(b) && f.Packet.Number%rehearseEvery != 0 {
+	known, round := &b.traffic.partner, uint32(p.now()/mono.Time(rehearseEvery))
+	if b.Grant.Target == 0 || f.Packet.Class != frame.Voice || !p.movesNext(b) && known.briefedIn == round {
 		return
 	}
-	known := &b.traffic.partner
+	known.briefedIn = round
 	tell := func(shard session.ShardID, foundAt mono.Time) {
 		if p.within(lately, foundAt) && shard.Core() != b.Grant.Target.Core() {
 			word := answerTo(f)
