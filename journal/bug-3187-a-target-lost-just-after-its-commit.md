@@ -26,8 +26,24 @@ Looking for the same mistake showed it after a registration and after each new 5
 
 `TestAUEKeepsItsSessionThoughItsEdgeIsLostJustAfterItsRenaming` shows it.
 
-## It is not all fixed
+## The rest of it: a commit that waits
 
-Seed 41 of `TestConditionalSeeds` began to fail at 80e5f72d. A target with no mirror is killed 17 ms after Handover Notify, in the turn in which it passes on the status transfer. The UE tries a third edge, and is refused with cause #9 six seconds later. That has this bug's trigger and effect, and was not traced further.
+Seed 41 of `TestConditionalSeeds` began to fail at 80e5f72d. A target with no mirror was killed 17 ms after Handover Notify, and six seconds later the UE was refused with cause #9. A model developer of bills traced it.
 
-Seeds 100 to 599 pass both at that commit and at the one before. So the commit has probably only shifted the timing, which is not proved. Reverting it would have hidden the seed and brought back 4174. The seed is now a test of its own, expected to fail with just that violation, and the sweep leaves it out. That change has had no second reader.
+| time | what happened |
+|---|---|
+| 5.009 | The target hears Handover Notify. It lacks the last state, so it tells the source that it has the UE, and waits. It sends no copy, since it has not committed. |
+| 5.026 | It is killed. |
+| 5.035 | The source reads that word, lets the UE go and withdraws its copy. No edge has one now, though the home would still take the old epoch. |
+
+So the window was the whole wait for a last state: a round trip, or up to 800 ms beside a slow source. The first fix had dated the first copy from the commit. It must be dated from the word that makes the source let go.
+
+| option | verdict |
+|---|---|
+| The source only freezes at that word, and lets go at a second one, after the commit | The end marker follows the source's letting go, so a late last state would lengthen the gap by as much again. Only reasoned. |
+| The source keeps the last state as a copy of its own | It too needs a second word, to drop that. Only reasoned. |
+| **A target that waits sends its keeper the source's latest state** | Chosen. No message or record changes. |
+
+**Cost.** One more copy, in each handover whose Handover Notify comes before its last state.
+
+**Test.** `TestAUEKeepsItsSessionThoughItsTargetDiesAsAConditionalHandoverEnds`, now a story in the edge's rig. Seed 41 is back in the sweep.

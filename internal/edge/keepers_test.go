@@ -335,6 +335,38 @@ func TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove(t *test
 	}
 }
 
+// Bug 3187. The source lets the UE go at the target's word of its arrival. The target dies before the answer, which has the last state.
+func TestAUEKeepsItsSessionThoughItsTargetDiesAsAConditionalHandoverEnds(t *testing.T) {
+	source, third := func(r *rig) *cell { return r.a1 }, func(r *rig) *cell { return r.c1 }
+	for name, c := range map[string]struct {
+		lingers time.Duration
+		next    func(*rig) *cell
+	}{"it goes back": {second, source}, "it goes to a third edge": {second, third}, "its target's state is old": {15 * second, third}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigOfThree(t)
+			r.a1.dropStatusTransfers()
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+			r.ping(p)
+			r.commandEarly(p, r.b1, c.lingers)
+			r.wait(c.lingers - 10*ms)
+			for r.b.Status().Registered == 0 {
+				r.wait(50 * time.Microsecond)
+			}
+			r.wait(50 * time.Microsecond)
+			r.require(r.b.proxyCount("proxy_handovers_in") == 0, "the target has committed")
+			r.b.kill()
+			r.wait(5 * second)
+			r.require(r.a.count(edge.HandoversOut) == 1, "the source has kept the UE")
+			p.Camp(c.next(r).GNB)
+			r.sendUp(p, false)
+			r.wait(10 * second)
+			r.require(p.Serving() && p.Sessions == 1, "it has lost its session: %v", p)
+			r.ping(p)
+			r.requireExactBills()
+		})
+	}
+}
+
 // Bug 4165. Its copy knows nothing of its last packets.
 func TestAUEThatItsOwnEdgeRescuesSpendsNoCreditTwice(t *testing.T) {
 	const packet, balance = 88, 300 * 88

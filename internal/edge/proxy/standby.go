@@ -53,7 +53,7 @@ func (p *Proxy) gathers(u *ue) bool {
 	}
 	switch {
 	case u.standbyAt != 0:
-	case u.arrival != nil && !u.standsBy: // the home will refuse its source's copies, so its first leaves in the turn of its commit
+	case u.arrival != nil && !u.standsBy: // its source withdraws its own copy, so the first leaves in the turn that tells that
 		u.standbyAt = p.wake(u, 0)
 	default:
 		u.standbyAt = p.wake(u, gatherFor)
@@ -75,7 +75,11 @@ func (p *Proxy) tendStandby(u *ue) {
 }
 
 func (p *Proxy) refreshStandby(u *ue) {
-	if p.standbyTakes(u) {
+	switch {
+	case !p.standbyTakes(u):
+	case u.phase == committing: // its source is about to let it go, so the latest state from there must outlive this edge
+		p.sendStandby(u, p.recentCheckpoint(u))
+	default:
 		p.sendStandby(u, p.checkpoint(u))
 	}
 }
@@ -83,7 +87,7 @@ func (p *Proxy) refreshStandby(u *ue) {
 // standbyTakes reports whether a UE's new checkpoint is to be sent now. If not, it withdraws the last or leaves this one owed, as is due.
 func (p *Proxy) standbyTakes(u *ue) bool {
 	switch {
-	case u.standby.target == 0 || u.phase != resident:
+	case u.standby.target == 0 || u.phase != resident && u.phase != committing:
 	case !p.hasRoomForCheckpoint(u.standby.target):
 		p.oweCheckpoint(u)
 	default:

@@ -2,9 +2,7 @@ package sim
 
 import (
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,24 +33,7 @@ func TestWholeEdgeSeeds(t *testing.T) {
 const usualConditionalSeeds = 60
 
 func TestConditionalSeeds(t *testing.T) {
-	others := func(seed uint64, trace io.Writer) Result {
-		if seed == seedOfBug3187 {
-			return Result{}
-		}
-		return RunConditional(seed, trace)
-	}
-	playSeeds(t, others, usualConditionalSeeds, []string{"handed over between edges", "an edge dies", "proxy_ues_restored"}, nil)
-}
-
-// In this seed a target's machine dies 17 ms after Handover Notify.
-const seedOfBug3187 = 41
-
-func TestAUEKeepsItsSessionThoughItsTargetDiesAsAConditionalHandoverEnds(t *testing.T) {
-	v := RunConditional(seedOfBug3187, steps()).Violation
-	if v != nil && !strings.Contains(v.Error(), "has lost its session") {
-		t.Fatal(v)
-	}
-	showViolation(t, 3187, "identity_and_address", v)
+	playSeeds(t, RunConditional, usualConditionalSeeds, []string{"handed over between edges", "an edge dies", "proxy_ues_restored"}, nil)
 }
 
 func withEdges() layout {
