@@ -104,6 +104,18 @@ This was written before pilot 5. Leadership and calls now leave a node whose tim
 | `standard-pilot` | Does it still drop no call, and do its idle moves now end within the window? |
 | `standard-peak`, once, in the layout of peak 4 | Does every promise hold at the peak? No run has judged that since the edges' fixes. Is the idle moves' tail of 97 s gone, and do pods that keep their own time now keep their calls? |
 
+### At level 7
+
+This was written before pilot 6. One machine can rob whole processes, and shows where one edge collapses. It cannot play a million UEs, nor a third of all machines being robbed at once, one processor at a time. The peak is played to its report whatever the pilot drops, since no run has judged its promises after the first, which broke four.
+
+| run | question | machines |
+|---|---|---|
+| `standard-pilot`, before the work on late edges | Do the scripts and level 7 run on separate machines at all, and what does the pilot cost there? | 3 pods and a spare, of 8 processors; 15 for nodes, of 3 |
+| `standard-pilot`, after it | Has that work broken anything that only separate machines show? | The same |
+| `standard-peak`, once, in the layout of peak 4 | Does every promise hold? Is the idle moves' tail gone (3260)? Why do pods that keep their own time drop calls? | 64 of 8 processors, 71 of 4, and 120 of 3 |
+
+**A collapsed run must end with a report.** The first host had examined the run's 100,000 longest silences. Those are the dearest, and all come from the few worst pods, so they also hid the sound pods' drops. Each host now has an equal share, which makes 24,000 at the peak. A pod sends at most 5,000, where it could send 100,000, or 35 MB. That can only make a void run rarer. Ranking a silence's suspects by one number gave the same report, byte for byte, and took a collapsed storm's whole check from 30 processor-seconds to 22. The report is saved before the other hosts have read it.
+
 ## The runs
 
 | run | commit | seed | verdict | calls dropped | gap p50; p99.9, ms | what happened |

@@ -143,9 +143,10 @@ func (r *run) judge(ctx context.Context, run history.Run) (*check.Report, error)
 	if err != nil {
 		return nil, err
 	}
-	r.leave(ctx)
+	defer r.leave(ctx)
+	err = errors.Join(report.Save(r.Out), page.Save(r.Out, report))
 	r.say("report: %s", filepath.Join(r.Out, page.File))
-	return report, errors.Join(report.Save(r.Out), page.Save(r.Out, report))
+	return report, err
 }
 
 func (r *run) awaitBilled(ctx context.Context) error {

@@ -39,7 +39,7 @@ func Merge(hosts []*Summary) (*Report, error) {
 	}
 	r := all.report()
 	r.Cost, r.Machines = cost, judgeMachines(hosts)
-	r.Silences = explain.Explain(all.Silences, all.SilenceCount, all.Flights, run.Cores, run.End-run.Start)
+	r.Silences = explain.Explain(toExamine(hosts), all.SilenceCount, all.Flights, run.Cores, run.End-run.Start)
 	for _, host := range hosts {
 		r.Failures = append(r.Failures, host.Run.Failures...)
 	}

@@ -15,8 +15,10 @@ import (
 const (
 	// FlightFile is, in a run's output directory, the list of every recorder's events.
 	FlightFile = "flight.tsv"
-	// mostSilences is how many are examined: the longest.
+	// mostSilences is how many are examined. Each host has an equal share, for its longest, so that hosts which have collapsed hide no other's.
 	mostSilences = 100_000
+	// leastKept is how many a host's summary may have in any case, since all its drops must be there for a run to be void.
+	leastKept = 5000
 	// shownEpisodes is how many the printed report lists.
 	shownEpisodes = 8
 )
@@ -77,13 +79,27 @@ func (l *life) around(silence period) *explain.Phone {
 func (s *Summary) mergeSilences(o *Summary) {
 	s.Flights = append(s.Flights, o.Flights...)
 	s.SilenceCount += o.SilenceCount
-	s.Silences = append(s.Silences, o.Silences...)
-	if len(s.Silences) > mostSilences {
-		slices.SortFunc(s.Silences, func(a, b explain.Silence) int {
+	s.Silences = longest(append(s.Silences, o.Silences...), max(shareOfSilences(&s.Run), leastKept))
+}
+
+func shareOfSilences(run *history.Run) int { return mostSilences / max(run.Hosts, 1) }
+
+// toExamine returns each host's share of silences.
+func toExamine(hosts []*Summary) (silences []explain.Silence) {
+	for _, host := range hosts {
+		silences = append(silences, longest(host.Silences, shareOfSilences(&host.Run))...)
+	}
+	return silences
+}
+
+// longest returns at most n of the silences, which it may reorder.
+func longest(silences []explain.Silence, n int) []explain.Silence {
+	if len(silences) > n {
+		slices.SortFunc(silences, func(a, b explain.Silence) int {
 			return cmp.Or(cmp.Compare(b.Length(), a.Length()), cmp.Compare(a.IMSI, b.IMSI))
 		})
-		s.Silences = s.Silences[:mostSilences]
 	}
+	return silences[:min(len(silences), n)]
 }
 
 // readFlights returns a host's recorders, on the scenario's clock.

@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -72,10 +71,7 @@ func (ev *evidence) explain(s *Silence) Episode {
 // suspects returns what is known of a path round a silence, the likeliest cause first.
 func (ev *evidence) suspects(s *Silence, p path) (all []suspect) {
 	for _, at := range p {
-		for _, f := range ev.about(at.node, s.From.Add(-lead), s.Until) {
-			if f.by != at.node {
-				continue
-			}
+		for _, f := range ev.byRecorder.during(at.node, s.From.Add(-lead), s.Until) {
 			one, onPath := p.place(at, f)
 			// Calls leave a gateway node that is in trouble, so it accounts only for the silences that begin with that.
 			left := len(ev.gateways[s.Crowd]) > 1 && (one.sender.hop == gatewayHop || one.receiver.hop == gatewayHop) && !one.beginsWith(s)
@@ -85,15 +81,26 @@ func (ev *evidence) suspects(s *Silence, p path) (all []suspect) {
 		}
 	}
 	all = slices.Concat(all, seenBy(s.Speaker, p[0], s), seenBy(s.Listener, p[len(p)-1], s))
-	first := func(a, b bool) int { return cmp.Compare(count(b), count(a)) }
-	slices.SortStableFunc(all, func(a, b suspect) int {
-		return cmp.Or(
-			first(a.stops(), b.stops()), first(a.struck() != 0, b.struck() != 0), first(a.lastsFor(s), b.lastsFor(s)),
-			first(a.beginsWith(s), b.beginsWith(s)), first(a.struck() != spare, b.struck() != spare),
-			cmp.Compare(a.depth(), b.depth()), cmp.Compare(a.sender.step, b.sender.step), first(a.struck()&leg0 != 0, b.struck()&leg0 != 0),
-		)
-	})
-	return preferWhole(all, s)
+	ranks := make([]int64, len(all)) // a long silence has thousands of suspects, so only numbers are sorted
+	for i := range all {
+		ranks[i] = all[i].rank(s)<<32 | int64(i)
+	}
+	slices.Sort(ranks)
+	sorted := make([]suspect, len(all))
+	for i, rank := range ranks {
+		sorted[i] = all[uint32(rank)]
+	}
+	return preferWhole(sorted, s)
+}
+
+// rank is lowest for the likeliest cause of a silence.
+func (s *suspect) rank(silence *Silence) int64 {
+	rank, struck := 0, s.struck()
+	for _, likely := range [...]bool{s.stops(), struck != 0, s.lastsFor(silence), s.beginsWith(silence), struck != spare} {
+		rank = rank<<1 | count(!likely)
+	}
+	rank = (rank<<8|(s.depth()+1))<<8 | s.sender.step
+	return int64(rank<<1 | count(struck&leg0 == 0))
 }
 
 // preferWhole moves up a suspect that stops both legs, if those before it stop only one between them.

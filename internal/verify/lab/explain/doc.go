@@ -23,7 +23,7 @@
 //     figure all the same.
 //   - `partly`: What is recorded struck only one leg, or was too short. `cause` says which.
 //   - `unexplained`: Nothing that stops packets is recorded on its way. Random loss ends up here.
-//   - `unexamined`: Those beyond the longest 100,000.
+//   - `unexamined`: Those beyond the longest 100,000. On many hosts, each has an equal share of that number.
 //   - `events_overwritten`: Events that were lost before the lab could read them.
 //   - `episodes`: Silences that began together with one cause: `at_s`, `direction`, `count`, `dropped` (those over 300 ms),
 //     `longest_ms` and `verdict`. `hop` and `where` name a process or a link. `cause`, `also` and `imsi` are of the longest.

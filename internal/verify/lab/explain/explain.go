@@ -98,7 +98,7 @@ type Episode struct {
 	IMSI      string   `json:"imsi"`
 }
 
-// Explain examines silences, which are the longest of count, in a run whose traffic stopped at end.
+// Explain examines silences, which are some of count, in a run whose traffic stopped at end.
 func Explain(silences []Silence, count uint64, flights []history.Flight, cores []history.Core, end mono.Time) Report {
 	r := Report{Count: count, Unexamined: count - uint64(len(silences)), Episodes: []Episode{}}
 	for i := range flights {
@@ -129,7 +129,7 @@ func Explain(silences []Silence, count uint64, flights []history.Flight, cores [
 	return r
 }
 
-// explainAll uses every processor, since a silence of 10 s in a troubled peak takes 7 ms.
+// explainAll uses every processor, since a long silence in a troubled peak takes a millisecond or more.
 func (ev *evidence) explainAll(silences []Silence) []Episode {
 	episodes, workers := make([]Episode, len(silences)), runtime.GOMAXPROCS(0)
 	var all sync.WaitGroup

@@ -45,9 +45,12 @@ type evidence struct {
 	phones   map[int]session.NodeID   // by crowd
 	gateways map[int][]session.NodeID // by crowd
 	edges    map[session.CoreID][]*history.Flight
-	// findings has each under its recorder and its Peer, for each second that it touches.
-	findings map[moment][]*finding
+	// Each finding is filed under its recorder, and under its Peer.
+	byRecorder, byPeer index
 }
+
+// index has a finding under a node for each second that it touches.
+type index map[moment][]*finding
 
 type moment struct {
 	node   session.NodeID
@@ -58,7 +61,7 @@ func secondOf(t mono.Time) int64 { return int64(max(t, 0)) / int64(time.Second) 
 
 func newEvidence(flights []history.Flight, cores []history.Core) *evidence {
 	ev := &evidence{
-		flights: map[session.NodeID]*history.Flight{}, cores: map[session.CoreID]history.Core{}, findings: map[moment][]*finding{},
+		flights: map[session.NodeID]*history.Flight{}, cores: map[session.CoreID]history.Core{}, byRecorder: index{}, byPeer: index{},
 		phones: map[int]session.NodeID{}, gateways: map[int][]session.NodeID{}, edges: map[session.CoreID][]*history.Flight{},
 	}
 	for _, c := range cores {
@@ -89,11 +92,9 @@ func gatherEvidence(flights []history.Flight, cores []history.Core, end mono.Tim
 		all = append(all, spansOf(f, paired, end)...)
 	}
 	for _, f := range all {
-		for second := secondOf(f.from); second <= secondOf(min(f.until, end)); second++ {
-			ev.findings[moment{f.by, second}] = append(ev.findings[moment{f.by, second}], f)
-			if f.Peer != 0 {
-				ev.findings[moment{f.Peer, second}] = append(ev.findings[moment{f.Peer, second}], f)
-			}
+		ev.byRecorder.file(f.by, f, end)
+		if f.Peer != 0 {
+			ev.byPeer.file(f.Peer, f, end)
 		}
 	}
 	for _, f := range all {
@@ -112,10 +113,16 @@ func (ev *evidence) name(id session.NodeID) string {
 	return id.String()
 }
 
-// about lists, once each, the findings by or about a node that touch a span.
-func (ev *evidence) about(node session.NodeID, from, until mono.Time) (found []*finding) {
+func (x index) file(node session.NodeID, f *finding, end mono.Time) {
+	for second := secondOf(f.from); second <= secondOf(min(f.until, end)); second++ {
+		x[moment{node, second}] = append(x[moment{node, second}], f)
+	}
+}
+
+// during lists, once each, a node's findings that touch a span.
+func (x index) during(node session.NodeID, from, until mono.Time) (found []*finding) {
 	for second := secondOf(from); second <= secondOf(until); second++ {
-		for _, f := range ev.findings[moment{node, second}] {
+		for _, f := range x[moment{node, second}] {
 			if f.overlap(from, until) >= 0 && second == secondOf(max(f.from, from)) {
 				found = append(found, f)
 			}
@@ -228,8 +235,8 @@ func (ev *evidence) blamesLink(gap *finding) bool {
 	if gap.Reason != flight.Missing || ev.is(gap.by, history.PhonesPart) || ev.is(gap.by, history.EdgePart) {
 		return gap.Peer != 0
 	}
-	return slices.ContainsFunc(ev.about(gap.Peer, gap.from, gap.until), func(f *finding) bool {
-		return f.by == gap.Peer && f.Peer == gap.by && (f.Kind == flight.Verdict && f.Value != 0 || f.Kind == flight.Route)
+	return slices.ContainsFunc(ev.byRecorder.during(gap.Peer, gap.from, gap.until), func(f *finding) bool {
+		return f.Peer == gap.by && (f.Kind == flight.Verdict && f.Value != 0 || f.Kind == flight.Route)
 	})
 }
 
@@ -253,7 +260,7 @@ func (ev *evidence) heldLinks(node session.NodeID, during *finding) int {
 		members = append(members, ev.gateways[ev.flights[process].Crowd]...)
 	}
 	for _, member := range members {
-		for _, f := range ev.about(member, during.from, during.until) {
+		for _, f := range slices.Concat(ev.byRecorder.during(member, during.from, during.until), ev.byPeer.during(member, during.from, during.until)) {
 			if ev.process(member) == process && f.Kind == flight.Gap && f.Reason == flight.Delayed && f.overlap(during.from, during.until) >= f.Lasted/2 {
 				others[ev.process(f.by)], others[ev.process(f.Peer)] = true, true
 			}
