@@ -88,7 +88,7 @@ def read(run, step="4"):
             for row in some:
                 c.update(row)
             most = lambda name: max(row.get(name, 0) for row in some)
-            if most("calls"):
+            if most("calls") and c["work"] > c["over"] / 4:
                 print(f"{some[0]['at'] % 100000 / 1000:4.1f} {most('calls'):5} {c['turns']:4} {c['steps']:4} {c['shifts']:4} {100 * c['work'] // c['over']:3}"
                       f" {most('waited') // 10**6:3} {most('longest') // 10**6:3} {most('unsent'):2} {c['shed']:6} |", *(f"{100 * c[p] / c['over']:2.0f}" for p in ORDER))
 

@@ -38,6 +38,16 @@ func (b *Bell) Wait(timeout time.Duration) {
 	b.state.Swap(quiet) // a load too, so that the caller sees the work of any Ring that this erases
 }
 
+// Linger stays awake until a Ring, for so long at most, and returns how long that was. The next Wait then returns at once, and
+// the Ring has needed no system call. Meanwhile any other thread or goroutine that wants the processor has it.
+func (b *Bell) Linger(most time.Duration) (took time.Duration) {
+	for began := time.Now(); took < most && b.state.Load() != rung; took = time.Since(began) {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+		Stay()
+	}
+	return took
+}
+
 // sleepOn gives up the processor at once. After an ordinary system call Go's monitor would take it, and then poll every 20 µs.
 //
 //go:nosplit

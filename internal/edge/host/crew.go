@@ -14,11 +14,14 @@ import (
 // The loop never waits for a helper that has not begun.
 //
 // Each thread sleeps on a cpu.Bell. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
+// A loop whose packets are late has no time to wake them for each step. They then linger, each for as long as it has worked.
 const (
 	// Each thread of a step has workPerThread at least. A loop that is short of time shares less than that.
 	workPerThread, workInHaste = 400 * time.Microsecond, 100 * time.Microsecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
 	lingerFor = 200 * time.Microsecond
+	// No thread lingers longer than mostLinger, and none at all once packets have been in time for urgentFor.
+	mostLinger, urgentFor = 4 * time.Millisecond, 250 * time.Millisecond
 	// firstFrameTakes is how long a lane needs for that of a call which it has restored.
 	firstFrameTakes = 10 * time.Microsecond
 	// A UE has its lane before it calls, and all may call at once. The calls of uesPerLane then make about workPerThread in a turn.
@@ -33,6 +36,7 @@ type crew struct {
 	dismissed atomic.Bool
 	usual     [edge.Steps]time.Duration // for each unit of its size
 	hastens   bool
+	urgent    bool
 	shifts    uint64 // for which it has called helpers
 }
 
@@ -40,6 +44,7 @@ type crew struct {
 type shift struct {
 	do            func(job int)
 	jobs, threads int
+	urgent        bool
 	taken         [records.Lanes]atomic.Bool
 	left          atomic.Int32
 	took          atomic.Int64 // by all threads
@@ -50,15 +55,22 @@ func newCrew(helpers int) *crew {
 	c.present.Store(new(shift))
 	c.usual[edge.Restoring], c.usual[edge.Carrying] = records.Lanes*workPerThread, firstFrameTakes // every call waits for the first of each
 	for i := range helpers {
-		go func() {
-			for ; !c.dismissed.Load(); c.helpers[i].Wait(time.Hour) {
-				if c.present.Load().work(i + 1) {
-					c.loop.Ring()
-				}
-			}
-		}()
+		go c.help(i+1, &c.helpers[i])
 	}
 	return c
+}
+
+func (c *crew) help(thread int, bell *cpu.Bell) {
+	for earned := time.Duration(0); !c.dismissed.Load(); bell.Wait(time.Hour) {
+		s, began := c.present.Load(), time.Now()
+		if s.work(thread) {
+			c.loop.Ring()
+		}
+		if s.urgent {
+			earned = min(earned+2*time.Since(began), mostLinger)
+			earned = max(earned-bell.Linger(earned), 0)
+		}
+	}
 }
 
 func (c *crew) dismiss() {
@@ -87,7 +99,7 @@ func (c *crew) Run(step edge.Step, jobs, size int, do func(job int)) {
 // threadsFor leaves out any that would not shorten the step: five threads take as long over eight jobs as four do.
 func (c *crew) threadsFor(jobs int, work time.Duration) int {
 	least := workPerThread
-	if c.hastens {
+	if c.hastens || c.urgent {
 		least = workInHaste
 	}
 	threads := max(min(int(work/least), jobs, len(c.helpers)+1), 1)
@@ -97,7 +109,7 @@ func (c *crew) threadsFor(jobs int, work time.Duration) int {
 
 // share does the jobs from first on with some helpers, and returns how long they have taken in all.
 func (c *crew) share(first, jobs, threads int, do func(job int)) time.Duration {
-	s := &shift{do: do, jobs: jobs, threads: threads}
+	s := &shift{do: do, jobs: jobs, threads: threads, urgent: c.urgent}
 	for job := range first {
 		s.taken[job].Store(true)
 	}
@@ -118,6 +130,12 @@ func (c *crew) call(helpers int) {
 
 // join returns once the shift's last job has ended.
 func (c *crew) join(s *shift) {
+	if s.urgent && s.left.Load() > 0 {
+		c.loop.Wait(0)
+		if s.left.Load() > 0 {
+			c.loop.Linger(mostLinger)
+		}
+	}
 	for began := time.Now(); s.left.Load() > 0; {
 		if time.Since(began) >= lingerFor {
 			c.loop.Wait(time.Hour)

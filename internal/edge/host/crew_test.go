@@ -15,7 +15,7 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 		c := newCrew(helpers)
 		for round := range 200 {
 			done := make([]int, 1+round%8)
-			c.usual[edge.Carrying] = workPerThread * 8
+			c.usual[edge.Carrying], c.urgent = workPerThread*8, round%3 == 0
 			c.Run(edge.Carrying, len(done), 1, func(job int) { done[job]++ })
 			if slices.Min(done) != 1 || slices.Max(done) != 1 {
 				t.Fatalf("with %d helpers the jobs are done %v times", helpers, done)

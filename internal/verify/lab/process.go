@@ -34,7 +34,7 @@ func (r *run) command(args ...string) *exec.Cmd {
 	// A packet loop, a log and an API need a thread each. Many more only make idle ones spin.
 	threads := min(max(2*runtime.NumCPU()/max(len(r.nodes)+len(r.crowds), 1), 4), 8)
 	if args[0] == "edge" { // its lanes take threads only while they are busy
-		threads = records.Lanes + 1
+		threads = records.Lanes + 4 // the gate and the collector have the rest
 	}
 	if args[0] != "crowd" { // with more than the machine has processors, a garbage collection takes the packet loop's
 		threads = min(threads, max(runtime.NumCPU(), 2))
