@@ -22,6 +22,8 @@ const (
 	lingerFor = 200 * time.Microsecond
 	// No thread lingers longer than mostLinger, and none at all once packets have been in time for urgentFor.
 	mostLinger, urgentFor = 4 * time.Millisecond, 250 * time.Millisecond
+	// With fewer than urgentCalls, packets are late for want of processors, which lingering would take too.
+	urgentCalls = records.Lanes * uesPerLane
 	// firstFrameTakes is how long a lane needs for that of a call which it has restored.
 	firstFrameTakes = 10 * time.Microsecond
 	// A UE has its lane before it calls, and all may call at once. The calls of uesPerLane then make about workPerThread in a turn.

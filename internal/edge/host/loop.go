@@ -74,7 +74,7 @@ type loop struct {
 	turnedAt   mono.Time
 	dueAt      mono.Time
 	reportAt   mono.Time
-	lateAt     mono.Time     // when a packet last was
+	lateAt     mono.Time     // when a packet of urgentCalls last was
 	waited     time.Duration // the longest that a datagram of this turn had
 	unfinished bool          // the last turn has left signalling
 	stopping   bool
@@ -142,7 +142,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.signal(now, l.figures.late > late)
 	l.send()
 	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter
-	if l.waited >= lateAfter {
+	if l.waited >= lateAfter && l.edge.Calls() >= urgentCalls {
 		l.lateAt = now
 	}
 	l.crew.urgent = now.Sub(l.lateAt) < urgentFor
