@@ -154,7 +154,7 @@ func (m *Member) FreshUntil() mono.Time {
 // SureUntil returns until when a member that serves knows that the other has not begun afresh. After that, an association or a tunnel
 // that it does not know may be the other's.
 func (m *Member) SureUntil() mono.Time {
-	if m.role() == Active || m.topology.Partner(m.self) == 0 {
+	if m.role() == Active || !m.link.addressIn(m.topology).IsValid() {
 		return mono.Never
 	}
 	answered := m.link.partner.echo

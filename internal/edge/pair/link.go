@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"baton/internal/base/gcm"
@@ -97,6 +98,9 @@ type link struct {
 	sentAt mono.Time // or zero if a beat is due at once
 	room   []byte
 
+	topology *federation.Topology // the last that it has been given,
+	address  netip.AddrPort       // and the other member's in that
+
 	theirs   life
 	partner  status    // its latest
 	metAt    mono.Time // when that life was first believed
@@ -122,6 +126,17 @@ func (l *link) lifeOf(member int, id uint64) life {
 	h := hmac.New(sha256.New, l.secret)
 	h.Write(binary.BigEndian.AppendUint64(append([]byte("baton pair"), byte(member)), id))
 	return life{id: id, key: gcm.New([32]byte(h.Sum(nil)))}
+}
+
+// addressIn returns the other member's address, which is not valid if that is retired.
+func (l *link) addressIn(t *federation.Topology) netip.AddrPort {
+	if t != l.topology {
+		l.topology, l.address = t, netip.AddrPort{}
+		if partner := t.Partner(l.self); partner != 0 {
+			l.address = t.Node(partner).Address
+		}
+	}
+	return l.address
 }
 
 func (l *link) hears(now mono.Time) bool { return l.heardAt != 0 && now.Sub(l.heardAt) < heardFor }
@@ -153,8 +168,8 @@ func (l *link) send(now mono.Time, t *federation.Topology, s *status, data []byt
 }
 
 func (l *link) seal(t *federation.Topology, s *status, data []byte) int {
-	partner := t.Partner(l.self)
-	if partner == 0 {
+	to := l.addressIn(t)
+	if !to.IsValid() {
 		return len(data)
 	}
 	mark := udp.MarkVoice // calls wait for it
@@ -163,11 +178,13 @@ func (l *link) seal(t *federation.Topology, s *status, data []byte) int {
 	}
 	l.own.counter++
 	b := binary.BigEndian.AppendUint64(append(l.room[:0], version, byte(mark)), l.own.id)
-	b = wire.Append(binary.BigEndian.AppendUint64(b, l.own.counter), s)
+	c := wire.Writer(binary.BigEndian.AppendUint64(b, l.own.counter))
+	s.Code(&c)
+	b = c.Buffer()
 	data = data[:min(len(data), udp.MaxPayload-tagSize-len(b))]
 	b = append(b, data...)
 	l.room = l.own.key.Seal(b[:sealedAt], b[sealedAt-nonceSize:sealedAt], b[statusAt:], nil)
-	l.out.Send(t.Node(partner).Address, l.room)
+	l.out.Send(to, l.room)
 	return len(data)
 }
 
@@ -185,7 +202,7 @@ const (
 //
 // A new life is believed once it echoes a time after its predecessor was met. An earlier life cannot: it had ended by then.
 func (l *link) open(now mono.Time, t *federation.Topology, datagram []byte) ([]byte, arrival) {
-	if len(datagram) < sealedAt+tagSize || datagram[0] != version || t.Partner(l.self) == 0 {
+	if len(datagram) < sealedAt+tagSize || datagram[0] != version || !l.addressIn(t).IsValid() {
 		return nil, forged
 	}
 	from, counter := l.theirs, binary.BigEndian.Uint64(datagram[counterAt:])

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"slices"
 	"time"
 
@@ -49,19 +50,39 @@ type Keys struct {
 	Self        session.NodeID
 	Credentials *pki.Credentials
 	peers       map[session.NodeID]*peer
+	member      *signer
 }
 
 type peer struct {
-	certificate, key []byte
-	serial           uint32
-	verifyAt         mono.Time
+	certificate []byte
+	key         *signer
+	serial      uint32
+	verifyAt    mono.Time
 }
 
-func mac(key, text []byte) []byte {
-	h := hmac.New(sha256.New, key)
-	h.Write([]byte("baton witness\x00"))
-	h.Write(text)
-	return h.Sum(nil)[:macSize]
+// signer keeps a key's HMAC, which takes longer to set up than to use.
+type signer struct {
+	hash.Hash
+	sum [sha256.Size]byte
+}
+
+func newSigner(key []byte) *signer { return &signer{Hash: hmac.New(sha256.New, key)} }
+
+var macContext = []byte("baton witness\x00")
+
+// mac returns one that is valid until the next call.
+func (s *signer) mac(text []byte) []byte {
+	s.Reset()
+	s.Write(macContext)
+	s.Write(text)
+	return s.Sum(s.sum[:0])[:macSize]
+}
+
+func (k *Keys) memberMAC(text []byte) []byte {
+	if k.member == nil {
+		k.member = newSigner(k.Credentials.MemberKey[:])
+	}
+	return k.member.mac(text)
 }
 
 // Send sends a message to a node's own address. A nil one only shows the sender's certificate.
@@ -76,10 +97,10 @@ func (k *Keys) seal(to session.NodeID, m wire.Coder) []byte {
 	}
 	datagram, inner := wire.Append([]byte{version, udp.Priority}, &e), make([]byte, macSize)
 	if p := k.peers[to]; p != nil && p.key != nil {
-		inner = mac(p.key, datagram)
+		inner = p.key.mac(datagram)
 	}
 	datagram = append(datagram, inner...)
-	return append(datagram, mac(k.Credentials.MemberKey[:], datagram)...)
+	return append(datagram, k.memberMAC(datagram)...)
 }
 
 // Open returns the sender of a datagram, or zero if it is not from a node for which expects is true. It reads m only if that is surely
@@ -87,7 +108,7 @@ func (k *Keys) seal(to session.NodeID, m wire.Coder) []byte {
 func (k *Keys) Open(now mono.Time, t *federation.Topology, datagram []byte, expects func(session.NodeID) bool, m wire.Coder) (from session.NodeID, read bool) {
 	var e envelope
 	inner, outer := len(datagram)-2*macSize, len(datagram)-macSize
-	if inner < 2 || datagram[0] != version || !hmac.Equal(datagram[outer:], mac(k.Credentials.MemberKey[:], datagram[:outer])) ||
+	if inner < 2 || datagram[0] != version || !hmac.Equal(datagram[outer:], k.memberMAC(datagram[:outer])) ||
 		wire.Decode(datagram[2:inner], &e) != nil || e.to != k.Self || t.Node(e.from) == nil || !expects(e.from) {
 		return 0, false
 	}
@@ -95,7 +116,7 @@ func (k *Keys) Open(now mono.Time, t *federation.Topology, datagram []byte, expe
 	if p == nil || !t.Admits(e.from, p.serial) {
 		return 0, false
 	}
-	return e.from, hmac.Equal(datagram[inner:outer], mac(p.key, datagram[:inner])) && wire.Decode(e.body, m) == nil
+	return e.from, hmac.Equal(datagram[inner:outer], p.key.mac(datagram[:inner])) && wire.Decode(e.body, m) == nil
 }
 
 // learn returns the sender, if its certificate is good.
@@ -123,6 +144,6 @@ func (k *Keys) learn(now mono.Time, t *federation.Topology, e *envelope) *peer {
 	if err != nil {
 		return nil
 	}
-	p.certificate, p.key, p.serial = slices.Clone(e.certificate), mac(agreed, nil), who.Serial
+	p.certificate, p.key, p.serial = slices.Clone(e.certificate), newSigner(newSigner(agreed).mac(nil)), who.Serial
 	return p
 }
