@@ -63,8 +63,9 @@ func NewCourier(o *Outbox, c *Conn) *Courier {
 	return k
 }
 
-// Take ends a turn, and takes what the sockets have queued. It calls then, which may be nil, once that has been sent.
-func (k *Courier) Take(turn uint64, then func()) {
+// Take ends a turn, takes what the sockets have queued, and reports whether there was any. It calls then, which may be nil, once that has been sent.
+func (k *Courier) Take(turn uint64, then func()) (some bool) {
+	some, k.outbox.isNew = k.outbox.isNew || len(k.conn.held.parts) > 0, false
 	k.rewind()
 	k.queueing.Lock()
 	defer k.queueing.Unlock()
@@ -78,6 +79,7 @@ func (k *Courier) Take(turn uint64, then func()) {
 	l.takenAt, l.expiresAt = mono.Now(), k.expiresAt
 	l.held, k.conn.held = k.conn.held, l.held
 	k.queue = append(k.queue, l)
+	return some
 }
 
 // rewind moves the outbox's unsent entries to its start.

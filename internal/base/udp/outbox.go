@@ -27,6 +27,7 @@ type Outbox struct {
 	memory Memory
 	bytes  []byte
 	head   *outboxHead
+	isNew  bool // it has an entry that its Courier has yet to take
 }
 
 // outboxHead begins the memory. Each store to it leaves a state from which the next process can go on.
@@ -154,7 +155,7 @@ func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 	native.PutUint64(entry[labelAt:], label[0])
 	native.PutUint64(entry[labelAt+8:], label[1])
 	copy(entry[entryHeader:], data)
-	o.head.end += uint32(entryHeader + len(data))
+	o.head.end, o.isNew = o.head.end+uint32(entryHeader+len(data)), true
 	room := entry[entryHeader+len(data):]
 	memory.PrefetchBytes(room[:min(len(room), 2*(entryHeader+len(data)))]) // for the next ones
 }

@@ -70,6 +70,7 @@ type gate struct {
 	courier   *udp.Courier
 	pieces    proxy.Pieces
 	documents []byte
+	dueAt     mono.Time
 	showAt    mono.Time
 	leaveBy   mono.Time
 	past      map[string]uint64 // the counts of earlier lives
@@ -148,11 +149,11 @@ func (g *gate) run() {
 	defer g.core.Wake()
 	defer close(g.over)
 	m := g.member
-	for due, yielded := mono.Time(0), false; !g.stop.Load(); {
+	for yielded := false; !g.stop.Load(); {
 		sleptAt := mono.Now()
-		batch := g.conn.Read(0, due)
+		batch := g.conn.Read(0, g.dueAt)
 		now := mono.Now()
-		m.Woke(now, sleptAt, due)
+		m.Woke(now, sleptAt, g.dueAt)
 		m.SetPressed(now < mono.Time(g.pressedUntil.Load()) && !g.leaving.Load())
 		m.SetLame(g.addresses.Lame())
 		m.SetTopology(g.latest.Load())
@@ -172,14 +173,21 @@ func (g *gate) run() {
 			yielded = true
 		}
 		leaves := g.leaves(now)
-		due = g.flush()
+		g.flush()
 		g.show(now)
 		if leaves || m.Over() != "" {
 			return
 		}
-		if g.courier != nil && !g.lab.Cut() && g.sendNext() {
-			g.unsent.Add(-1)
-			due = 0
+		g.sendTurns(now)
+	}
+}
+
+// sendTurns lets out those that may go, until it is time to read again.
+func (g *gate) sendTurns(readAt mono.Time) {
+	for g.courier != nil && !g.lab.Cut() && g.sendNext() {
+		if g.unsent.Add(-1) > 0 && mono.Now().Sub(readAt) >= lookEvery {
+			g.dueAt = 0
+			return
 		}
 	}
 }
@@ -204,10 +212,9 @@ func (g *gate) leaves(now mono.Time) bool {
 	return !g.member.Leave() || now >= g.leaveBy
 }
 
-func (g *gate) flush() (due mono.Time) {
-	due = g.member.Flush(mono.Now())
+func (g *gate) flush() {
+	g.dueAt = g.member.Flush(mono.Now())
 	g.conn.Flush()
-	return due
 }
 
 // Next implements udp.Witness.
@@ -341,11 +348,15 @@ func (g *gate) frame() *posted {
 	return new(posted)
 }
 
-func (g *gate) post(turn *posted) {
+// post leaves a turn that has changed nothing and sends nothing, as one in four has, for the gate's next waking.
+func (g *gate) post(turn *posted, sends bool) {
+	wakes := sends || !turn.IsEmpty()
 	g.unsent.Add(1)
 	select {
 	case g.posted <- turn:
-		g.conn.Wake()
+		if wakes {
+			g.conn.Wake()
+		}
 	case <-g.over:
 	}
 }
@@ -399,4 +410,7 @@ func (l *loop) giveWay(ctx context.Context) {
 }
 
 // drain waits for the last turns to leave.
-func (g *gate) drain() { g.await(leavePatience, func() bool { return g.unsent.Load() == 0 }) }
+func (g *gate) drain() {
+	g.conn.Wake()
+	g.await(leavePatience, func() bool { return g.unsent.Load() == 0 })
+}

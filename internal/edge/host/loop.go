@@ -172,12 +172,12 @@ func (l *loop) send() {
 	turn := l.records.Turn()
 	l.records.Commit()
 	l.courier.ExpireAt(l.turnedAt.Add(expiresAfter))
-	l.courier.Take(turn, func() { toGNBs.Send(l.addresses.SendN2) })
+	sends := l.courier.Take(turn, func() { toGNBs.Send(l.addresses.SendN2) }) || !toGNBs.Empty()
 	cpu.Stay() // a full loop never waits. Others are woken after this, or they would run in its place.
 	switch {
 	case l.gate != nil:
 		l.frame.courier = l.courier
-		l.gate.post(l.frame)
+		l.gate.post(l.frame, sends)
 		l.frame = l.gate.frame()
 		if l.feed.Owes(l.gate.demand()) {
 			l.dueAt = 0

@@ -25,6 +25,9 @@ type Frame struct {
 	whole   bool // with this frame, the stream has had every record
 }
 
+// IsEmpty reports whether the mirror has nothing to learn of it.
+func (f *Frame) IsEmpty() bool { return len(f.changes)+len(f.Deliveries)+f.TakenBack == 0 }
+
 // Feed is the loop's end of the stream.
 type Feed struct {
 	stream  uint64
