@@ -18,7 +18,7 @@ import (
 // Until it has frozen, the source may cancel, and does if the UE shows itself. After that the UE is lent to the target, and the
 // source has it back only by the target's word, or by a rescue.
 
-// frozenWait is how long a target waits for a source to freeze. It ends before moveWait, after which the source pages the UE again.
+// frozenWait is how long a target that has answered waits for its source to freeze. It ends before moveWait, after which the source pages the UE again.
 const frozenWait = prepareWait + 2*time.Second
 
 // moveIdle offers an idle UE to another edge.
@@ -26,10 +26,11 @@ func (e *Edge) moveIdle(u *ue, to session.NodeID) {
 	e.finish(u)
 	e.leaveGNB(u)
 	u.departure = &departure{to: to, began: e.now, idle: true}
-	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
+	e.after(&u.timer, proxy.LongestPreparation, func() { e.idleMoveFailed(u) })
 	note := &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}
 	note.context.shared = !u.maySeal()
 	e.proxy.Prepare(e.now, u.phone, to, notes.Append(nil, note))
+	e.proxy.Persist(u.phone)
 }
 
 func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idle }
@@ -70,8 +71,7 @@ func (e *Edge) wakeOrRest(u *ue, wait time.Duration) {
 func (e *Edge) incomingIdle(event *proxy.Event, note *idleNote) {
 	u := e.adopt(event, note.context)
 	u.arrival, u.cameFrom, u.idleSince = &arrival{}, event.Edge, e.now.Add(-note.idleFor)
-	e.after(&u.timer, frozenWait, func() { e.forget(u) })
-	e.proxy.Accept(e.now, u.phone, nil)
+	e.proxy.AcceptIdle(e.now, u.phone, frozenWait)
 }
 
 func (e *Edge) arrivedIdle(u *ue) {

@@ -282,9 +282,9 @@ func (e *Edge) leaveToAsker(u *ue) {
 func (e *Edge) surrender(u *ue, to session.NodeID, asked *fetchNote) {
 	conn := asked.conn
 	if d := u.departure; u.isMovingIdle() {
-		// An edge that asks long after it was offered the UE has restarted since, and has lost the offer.
+		// An edge that asks long after it was offered the UE may have restarted since, and lost the offer.
 		// One that only repeats its question has not. To start again for each repeat would never end while either edge is behind.
-		lost := d.to == to && d.askedBy != conn && e.now.Sub(d.began) > fetchWait/2
+		lost := d.to == to && d.askedBy != conn && e.now.Sub(d.began) > fetchWait/2 && !e.proxy.Persists(u.phone)
 		if !lost && (d.to == to || d.commanded) {
 			return
 		}

@@ -227,7 +227,7 @@ func (e *Edge) hasRoomToMove(l *line, to session.NodeID) bool {
 
 // isLateToMove reports whether a UE's satellite has set while it waits to move to an edge that answers. That edge will page it.
 func (e *Edge) isLateToMove(u *ue) bool {
-	waits := u.inLine || u.isMovingIdle() && !u.moveFailed
+	waits := u.inLine || u.isMovingIdle() && !u.moveFailed && e.now.Sub(u.departure.began) < prepareWait
 	return waits && e.plan.at(u.window.closesUnixMs) <= e.now && e.proxy.Mesh().Reachable(u.window.to)
 }
 

@@ -3,9 +3,12 @@ package edge_test
 import (
 	"net/netip"
 	"testing"
+	"time"
 
+	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 )
 
 func TestIdleMovesShareTheirDatagramsToTheHome(t *testing.T) {
@@ -23,5 +26,82 @@ func TestIdleMovesShareTheirDatagramsToTheHome(t *testing.T) {
 		r.Await(1600*ms, "they have moved", func() bool { return r.b.Status().Registered == len(crowd) })
 		r.Logf("%d datagrams", datagrams)
 		r.require(datagrams > 0 && datagrams < len(crowd)*2/3, "%d moves took %d datagrams", len(crowd), datagrams)
+	}}}, federation.Access{}, nil)
+}
+
+// slowHome has the ground's control loop rest for so long after each turn.
+func (r *rig) slowHome(rest time.Duration) {
+	r.Pause = func(id session.NodeID) time.Duration {
+		if id == federationtest.Ground {
+			return rest
+		}
+		return 0
+	}
+}
+
+// requireMovedOnce waits for a crowd, and allows so many requests for secrets.
+func (r *rig) requireMovedOnce(crowd []*phone, within time.Duration, requests int) {
+	r.Helper()
+	r.Await(within, "they have moved", func() bool { return r.b.Status().Registered == len(crowd) })
+	counters := map[string]uint64{}
+	r.b.Counters(counters)
+	asked, failed := counters["epoch_secrets_asked"], r.a.count(edge.IdleMovesFailed)
+	r.require(failed == 0 && asked >= uint64(len(crowd)) && asked <= uint64(requests), "%d moves took %d requests, and %d failed", len(crowd), asked, failed)
+	r.Drop, r.Pause = nil, nil
+}
+
+// Bug 3260.
+func TestASlowHomeIsGivenNoMoreWorkThanAQuickOne(t *testing.T) {
+	play(t, []story{
+		{"it works off a backlog", func(r *rig) {
+			crowd := r.sleepers(1500, 7)
+			r.announce(r.a, r.b, 7, 2*second, second)
+			r.wait(2 * second)
+			r.slowHome(400 * ms)
+			r.requireMovedOnce(crowd, 6*second, len(crowd)*11/10)
+		}},
+		{"it stalls for longer than a gNB would wait", func(r *rig) {
+			crowd := r.sleepers(20, 7)
+			r.announce(r.a, r.b, 7, 2*second, second)
+			r.wait(2 * second)
+			r.slowHome(8 * second)
+			r.wait(2 * second)
+			r.Pause = nil
+			for _, p := range crowd[:10] {
+				p.Camp(r.b1.GNB)
+				r.sendUp(p, false)
+			}
+			r.requireMovedOnce(crowd, 8*second, 6*len(crowd))
+			r.wait(second)
+			for _, p := range crowd[:10] {
+				r.require(len(p.up.heard) == 1, "the packet of %v has not come", p)
+			}
+			counters := map[string]uint64{}
+			r.a.Counters(counters)
+			r.require(counters["proxy_handovers_begun"] == uint64(len(crowd)), "%v", counters)
+		}},
+		{"its grants are late at the target's core", func(r *rig) {
+			crowd := r.sleepers(20, 7)
+			ground, core := r.Topology.Node(federationtest.Ground).Address, r.Topology.Node(federationtest.Other).Address
+			r.Drop = func(from, to netip.AddrPort) bool { return from == ground && to == core }
+			r.announce(r.a, r.b, 7, second, second)
+			r.After(3*second, func() { r.Drop = nil })
+			r.requireMovedOnce(crowd, 7*second, len(crowd))
+		}},
+	}, federation.Access{}, nil)
+}
+
+func TestAMoveThatWaitsForItsHomeBeginsAgainAtATargetThatHasLostItsRecords(t *testing.T) {
+	play(t, []story{{"at once", func(r *rig) {
+		crowd := r.sleepers(5, 7)
+		r.announce(r.a, r.b, 7, 2*second, second)
+		r.wait(2 * second)
+		r.slowHome(2 * second)
+		r.wait(second)
+		r.Pause = nil
+		r.b.kill()
+		r.reboot(r.b)
+		r.b1.connect()
+		r.Await(3*second, "they have moved", func() bool { return r.b.Status().Registered == len(crowd) })
 	}}}, federation.Access{}, nil)
 }

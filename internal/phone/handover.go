@@ -280,14 +280,18 @@ func (p *phone) inherit() {
 	p.keepLateKey()
 }
 
-// stepStaged asks for the secret, and then for the offer.
+// A core passes each request for an offer on to the home, until it has the grant. So a staged phone's repeats soon become rare.
+const offerDoublings = 4
+
+// stepStaged asks for the secret, and then for the offer. It asks for another secret only
+// for a later offer, since the home would withdraw the spare that is on its way.
 func (p *phone) stepStaged() {
 	r := p.relayed
 	switch {
 	case r.offered:
 		return
 	case p.now < p.retryAt:
-	case r.next == 0:
+	case r.next == 0, r.offer != nil && r.offer.Grant.Epoch > r.next:
 		p.askSecret()
 		p.retryAt = r.askAt
 	default:
@@ -295,8 +299,11 @@ func (p *phone) stepStaged() {
 			p.turnToNextReplica()
 		}
 		p.sendResume(p.inCall(p.leftAt))
-		p.askSecret()
-		p.retry(p.now.Add(callResumeRetry << min(p.tries/4, 2)))
+		doublings := min(p.tries, offerDoublings)
+		if p.voiceFlows(p.leftAt) {
+			doublings /= 2
+		}
+		p.retry(p.now.Add(callResumeRetry << doublings))
 	}
 	p.wake(p.retryAt)
 }

@@ -228,17 +228,22 @@ func (p *phone) askSecret() {
 		k.request = p.random.Uint64() | 1
 	}
 	k.askAt = p.now.Add(p.vary(secretRetry << k.requests))
-	k.requests = min(k.requests+1, secretDoublings)
+	if k.requests = min(k.requests+1, secretDoublings); p.staged() { // its edge holds back a repeat that would only wait behind the request
+		k.requests = min(k.requests, secretDoublings-1)
+	}
 	p.relay.AskSecret(&peer.AskSecret{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(p.edge, k.request),
 		Request: p.requestTag(p.attempt), Core: k.core, Cell: p.cell, Rescue: p.relayed.adopted,
 	}, p.staged() && !p.voiceFlows(p.leftAt))
 }
 
-// AwaitsSecret reports whether a phone would still take the answer to a request.
-func (b *Beam) AwaitsSecret(m *peer.AskSecret) bool {
-	p := b.withSession(m.Held.ID)
-	return p != nil && p.relayed != nil && p.relayed.request == m.Number
+// AwaitsSecret returns the phone that would still take the answer to a request, if there is one.
+func (b *Beam) AwaitsSecret(id session.ID, number uint64) (Index, bool) {
+	p := b.withSession(id)
+	if p == nil || p.relayed == nil || p.relayed.request != number {
+		return 0, false
+	}
+	return p.index, true
 }
 
 // askSecretIfOverdue is part of a search. A phone that still has its epoch first gives its core time to answer.

@@ -45,6 +45,9 @@ func (u *Union) tag(member Coder) uint8 {
 	return tag
 }
 
+// Begins reports whether buf begins with a value of a member's type.
+func (u *Union) Begins(buf []byte, member Coder) bool { return len(buf) > 0 && buf[0] == u.tag(member) }
+
 // Append returns buf followed by v, which must be a member.
 func (u *Union) Append(buf []byte, v Coder) []byte { return u.AppendAs(0, buf, v) }
 

@@ -99,15 +99,20 @@ func (g *GiveSecret) Code(c *wire.Codec) {
 	g.At.Whereabouts.Code(c)
 }
 
-// AskSecret takes an edge's request.
+// AskSecret takes an edge's request. It answers a repeat from what is logged, unless that is a rescue's, which holds credit each time.
 func (l *Leader) AskSecret(g *GiveSecret) {
-	_, cause := l.state.Mobility.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
-	if cause != session.CauseNone {
+	mb := l.state.Mobility
+	switch s, cause := mb.vetHolder(g.Edge, g.Held, g.Number, g.Tag); {
+	case cause != session.CauseNone:
 		l.post.ToNode(g.Edge, g.refusal(cause))
-		return
+	case s.secrets.hasAnswered(g) && !g.Rescue:
+		l.post.ToNode(g.Edge, mb.latestSecret(s))
+	default:
+		l.post.Propose(g, true)
 	}
-	l.post.Propose(g, true)
 }
+
+func (k *secrets) hasAnswered(g *GiveSecret) bool { return g.Number == k.number && g.Edge == k.edge }
 
 func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 	return &peer.Secret{Grant: session.Ref{ID: g.Held.ID}, Number: g.Number, Cause: cause}
@@ -143,7 +148,7 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 		return g.refusal(session.CauseSessionGone)
 	}
 	k := l.secrets
-	if g.Number != k.number || g.Edge != k.edge {
+	if !k.hasAnswered(g) {
 		e := l.latestAt(g.At.Shard)
 		if e <= k.latest {
 			e = mb.openSpareForEdge(l, g)
@@ -160,8 +165,13 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 	if mb.HoldsFor(g) {
 		mb.holdRescued(l)
 	}
-	sub := mb.subscribers.at(l.row)
-	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: mb.secret(l, k.latest), Version: sub.version}
+	return mb.latestSecret(l)
+}
+
+// latestSecret returns the answer to the last request that was granted.
+func (mb *mobility) latestSecret(l *liveSession) *peer.Secret {
+	k, sub := l.secrets, mb.subscribers.at(l.row)
+	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: k.number, Secret: mb.secret(l, k.latest), Version: sub.version}
 	if sub.prepaid {
 		answer.Balance = sub.creditVersion
 	}

@@ -255,3 +255,16 @@ func TestASurrenderLeavesTheSpareThatAnEdgeHasWoken(t *testing.T) {
 	f.wakeGrant(l, woken, target)
 	f.require(l.owner == target && l.epoch == woken.Epoch, "the session is now %+v", l)
 }
+
+// Bug 3260.
+func TestARepeatedRequestForASecretIsNotLoggedAgain(t *testing.T) {
+	f := newFixture(t)
+	_, first := f.register()
+	request := f.request(first, targetEdge, target)
+	answer := f.Mobility.GiveSecret(request)
+	f.sent = nil
+	f.leader.AskSecret(request)
+	f.require(len(f.proposed) == 0 && len(f.sent) == 1 && *f.sent[0].(*peer.Secret) == *answer, "it proposes %v, and sends %v", f.proposed, f.sent)
+	f.leader.AskSecret(f.request(first, targetEdge, target))
+	f.require(len(f.proposed) == 1 && len(f.sent) == 1, "a new request is answered without the log")
+}

@@ -66,6 +66,14 @@ func (s *Shard) revealIMSI(attach *radio.Attach) (session.IMSI, error) {
 	return aka.RevealB(t.MCC, t.MNC, attach.SUCI, s.reveals.profileB)
 }
 
+// mostAwaited is a tenth of a second of the largest storm. More requests on their way into the log would only keep all else waiting.
+const mostAwaited = 4096
+
+// TakesSecretRequests reports whether the edges' requests for secrets should be read now. A leader would drop them while it has no quorum.
+func (s *Shard) TakesSecretRequests() bool {
+	return s.lead == nil || s.status.Quorum && !s.lead.congested() && len(s.lead.awaited) < mostAwaited
+}
+
 // askedForSecret takes an edge's request at the leader of the session's home. Like a phone, an edge may ask for any core.
 func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 	t := s.cfg.Topology

@@ -40,6 +40,8 @@ type World struct {
 	Drop func(from, to netip.AddrPort) bool
 	// Latency, if it is set, takes the place of Delay.
 	Latency func(from, to netip.AddrPort) time.Duration
+	// Pause, if it is set, says for how long a node's control loop rests after each turn.
+	Pause func(session.NodeID) time.Duration
 
 	t           testing.TB
 	elapsed     time.Duration
@@ -196,7 +198,14 @@ func (w *World) startNode(id session.NodeID) {
 		_, next := node.Packets.Turn(taken)
 		return next
 	})
+	var restsUntil mono.Time
 	store.wake = w.Loop(func() mono.Time {
+		if w.Now() < restsUntil {
+			return restsUntil
+		}
+		if w.Pause != nil {
+			restsUntil = w.Now().Add(w.Pause(id))
+		}
 		next, err := node.Control.Turn(store.Sync()...)
 		w.check(err)
 		return next

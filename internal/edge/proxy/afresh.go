@@ -110,7 +110,7 @@ func (p *Proxy) sendInPassing(to session.NodeID, m message) {
 	}
 }
 
-// afreshSaid owes an edge all the copies that it has lost. That takes a look at every UE, so it is done once in afreshEvery at most.
+// afreshSaid owes an edge all the copies that it has lost, and gives up the moves. That takes a look at every UE, so it is done once in afreshEvery at most.
 func (p *Proxy) afreshSaid(from session.NodeID, m *afresh) {
 	switch n, b := p.neighbour(from), &p.beginning; {
 	case m.Noted && m.Number == b.Number:
@@ -124,6 +124,9 @@ func (p *Proxy) afreshSaid(from session.NodeID, m *afresh) {
 		for _, u := range p.ues {
 			if u != nil && u.standsBy && u.standby.target == from {
 				p.oweCheckpoint(u)
+			}
+			if u != nil && u.persistsAt(from) {
+				p.fail(u, session.CauseTargetNotReady, nil)
 			}
 		}
 	}

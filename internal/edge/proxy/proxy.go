@@ -181,7 +181,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 // blank returns a Proxy with no mesh.
 func blank(cfg mesh.Config, out udp.Sender, deliver Deliver) *Proxy {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
-	p.closing = map[session.ID][]*ue{}
+	p.closing, p.secrets.homes = map[session.ID][]*ue{}, map[session.ShardID]homeProgress{}
 	p.requests.bySession = map[session.ID]*request{}
 	p.dormants.bySession = map[session.ID][]*dormantHead{}
 	p.self, p.topology = cfg.Credentials.Node, cfg.Topology

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -15,13 +16,22 @@ const (
 	askEvery = 40 * time.Millisecond
 	// After askAloneAfter with no other, a request goes at once.
 	askAloneAfter = 100 * time.Millisecond
+	// A home answers in order. So a request is not repeated while it answers earlier ones, unless it has then been silent for homeStalls.
+	homeStalls = 1500 * time.Millisecond
 )
 
 // secretBatch is the requests that wait. A phone repeats one that a takeover loses.
 type secretBatch struct {
 	requests      []*peer.AskSecret
 	dueAt, lastAt mono.Time
+	homes         map[session.ShardID]homeProgress
 }
+
+// sentRequest is when an arrival's request went to the home with a batch. It is zero unless that has yet to answer.
+type sentRequest struct{ firstAt, lastAt mono.Time }
+
+// homeProgress is how far a home has come with the batches, and when it last answered.
+type homeProgress struct{ askedAt, answeredAt mono.Time }
 
 // askForSecretSoon has a request sent with the next batch.
 func (p *Proxy) askForSecretSoon(m *peer.AskSecret) {
@@ -42,13 +52,28 @@ func (p *Proxy) askForSecrets() mono.Time {
 		return b.dueAt
 	}
 	for _, m := range b.requests {
-		if p.beam.AwaitsSecret(m) { // or its move has been cancelled, and the next would need a spare
+		if a := p.awaiterOf(m.Held.ID, m.Number); a != nil && !p.waitsAtHome(m.Held.ID, a) {
+			a.request = sentRequest{cmp.Or(a.request.firstAt, p.now), p.now}
 			p.askForSecret(m)
 		}
 	}
 	clear(b.requests)
 	b.requests = b.requests[:0]
 	return mono.Never
+}
+
+// awaiterOf returns the arrival that waits for the answer to a request. It is nil if that has been cancelled, and the next would need a spare.
+func (p *Proxy) awaiterOf(id session.ID, number uint64) *arrival {
+	if i, awaits := p.beam.AwaitsSecret(id, number); awaits {
+		return p.ues[i].arrival
+	}
+	return nil
+}
+
+// waitsAtHome reports whether an arrival's request has been sent, and its home has yet to come to it.
+func (p *Proxy) waitsAtHome(id session.ID, a *arrival) bool {
+	home := p.secrets.homes[p.topology.Issuer(id)]
+	return home.answeredAt != 0 && home.askedAt <= a.request.lastAt && p.now.Sub(home.answeredAt) < homeStalls
 }
 
 func (p *Proxy) askForSecret(m *peer.AskSecret) {
@@ -59,6 +84,10 @@ func (p *Proxy) askForSecret(m *peer.AskSecret) {
 func (p *Proxy) secretGiven(from session.NodeID, m *peer.Secret, creditIsSafe bool) {
 	if p.topology.MayHold(from.Shard(), m.Grant.ID) {
 		p.leaders[from.Shard()] = from.Replica()
+		if a := p.awaiterOf(m.Grant.ID, m.Number); a != nil && a.request.firstAt != 0 {
+			homes, home := p.secrets.homes, p.topology.Issuer(m.Grant.ID)
+			homes[home], a.request = homeProgress{max(homes[home].askedAt, a.request.firstAt), p.now}, sentRequest{}
+		}
 		p.beam.TakeSecret(p.now, m, creditIsSafe)
 	}
 }

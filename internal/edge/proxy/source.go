@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -34,6 +35,7 @@ type departure struct {
 	outrun            bool      // the phone has sought or taken another epoch since its snapshot
 	targetsCoreSilent bool      // see silence.go
 	inCall            bool      // by some state that the target has been sent, so that it waits only briefly for the last
+	patient           bool      // see Persist
 	callRefused       bool      // see MoveWithoutCall
 	askedAt           mono.Time
 	preparedAt        mono.Time     // zero in a successor
@@ -100,11 +102,38 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
-	u.askedAt, u.stayed, u.outrun, u.trailed, u.targetsCoreSilent = now, 0, false, false, false
+	u.askedAt, u.stayed, u.outrun, u.trailed, u.targetsCoreSilent, u.patient = now, 0, false, false, false, false
 	u.inCall, u.callRefused = p.beam.HearsVoice(now, id.index()), false
 	p.keepOwn(u)
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
+}
+
+// Persist follows Prepare for a move that no gNB waits for. That then waits for as long as its target keeps the UE, since the home
+// may only be slow, and a new attempt would cost it a spare. Below level 7 a target that has lost its records does not say so.
+func (p *Proxy) Persist(id UE) {
+	if u := p.find(id); u != nil {
+		u.patient = p.topology.AtLevel(level.V7)
+	}
+}
+
+// Persists reports whether a move waits for an answer that its target is sure to give.
+func (p *Proxy) Persists(id UE) bool {
+	u := p.find(id)
+	return u != nil && u.persistsAt(u.target)
+}
+
+func (d *departure) persistsAt(edge session.NodeID) bool {
+	return d.patient && !d.prepared && d.target == edge && edge != 0
+}
+
+// unanswered follows each preparePatience without the target's answer.
+func (p *Proxy) unanswered(u *ue) {
+	if u.persistsAt(u.target) && p.mesh.Reachable(u.target) && p.now.Sub(u.askedAt) < stagedPatience {
+		p.setDeadline(u, preparePatience)
+	} else {
+		p.fail(u, session.CauseTargetNotReady, nil)
+	}
 }
 
 // Lend follows Prepared, when the UE is told to go to the target. It reports false if the handover is off, and Failed then follows.

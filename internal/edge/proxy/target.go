@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -26,9 +27,11 @@ type arrival struct {
 	last     []byte   // the source's last state, until the commit
 	uplink   [][]byte // that waits for the commit
 	watch    coreWatch
-	answered bool      // the source has stopped for good
-	readyAt  mono.Time // the earliest that a call can have left its source
-	endsAt   mono.Time // after the commit, when it is forgotten
+	request  sentRequest
+	keptFor  time.Duration // after the answer: see AcceptIdle
+	answered bool          // the source has stopped for good
+	readyAt  mono.Time     // the earliest that a call can have left its source
+	endsAt   mono.Time     // after the commit, when it is forgotten
 }
 
 // comeback is a request to take back a UE that has only just left. A Beam has one phone for a session, and the old one has yet to
@@ -114,9 +117,20 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 	}
 }
 
+// AcceptIdle is Accept for a UE that its source gives up at once. It is kept only for so long after the answer.
+func (p *Proxy) AcceptIdle(now mono.Time, id UE, keptFor time.Duration) {
+	if u := p.at(now, id); u != nil && u.phase == incoming {
+		u.arrival.keptFor = keptFor
+		p.Accept(now, id, nil)
+	}
+}
+
 func (p *Proxy) answerIfReady(u *ue) {
 	p.keepOwn(u)
 	if a := u.arrival; a.offered && a.accepted {
+		if a.keptFor != 0 {
+			p.setDeadline(u, a.keptFor)
+		}
 		a.watch.at = p.now
 		if a.inCall {
 			a.readyAt = p.now

@@ -19,6 +19,8 @@ const (
 	preparePatience = 4 * time.Second
 	// stagedPatience is how long a target keeps a UE that does not come.
 	stagedPatience = 30 * time.Second
+	// LongestPreparation is the most that a source waits for a move that persists.
+	LongestPreparation = stagedPatience + preparePatience
 	// lastStatePatience is how long a UE that has come waits for the source's last state. With the move itself that is less than a call survives.
 	lastStatePatience = 100 * time.Millisecond
 	// resendTakes is how long a successor may need to get what was sent to its predecessor. It restores its UEs, shakes hands and asks.
@@ -108,7 +110,7 @@ func (p *Proxy) overdue(u *ue) {
 	case registering:
 		p.end(u, cmp.Or(u.refusal, session.CauseHomeUnreachable))
 	case resident:
-		p.fail(u, session.CauseTargetNotReady, nil)
+		p.unanswered(u)
 	case incoming:
 		p.end(u, cmp.Or(u.refusal, session.CauseAwaitingGrant))
 	case committing:

@@ -12,6 +12,8 @@ const (
 	defaultMaxTasks = 1 << 17
 	// signalsPerTurn is a few milliseconds of work. A heartbeat, a lease or a bar waits for no more of the phones' signals than that.
 	signalsPerTurn = 1024
+	// secretsPerTurn is as much work, since each request is also logged and fed to a core.
+	secretsPerTurn = 256
 )
 
 // task is work for the control loop.
@@ -28,6 +30,7 @@ type ControlLoop struct {
 	tasks   mailbox[task] // from other nodes and the operator
 	taken   []task
 	signals backlog[task] // from the packet path, in order
+	secrets backlog[task] // edges' requests for those, in order. A storm brings more than a slow leader can answer before its quorum lapses.
 	retired func()        // to call once the byte counts are saved
 
 	word atomic.Pointer[controlWord]
@@ -57,6 +60,7 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	// Tasks are taken before the clock is read, so none is handled at a time before it arose.
 	c.taken = c.tasks.take(c.taken)
 	c.signals.refill()
+	c.secrets.refill()
 	c.shard.Advance(c.clock())
 	for _, id := range written {
 		c.shard.Written(id)
@@ -67,8 +71,13 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	for _, do := range c.signals.next(signalsPerTurn) {
 		do(c.shard)
 	}
+	if c.shard.TakesSecretRequests() {
+		for _, do := range c.secrets.next(secretsPerTurn) {
+			do(c.shard)
+		}
+	}
 	next, err = c.shard.Flush()
-	if c.signals.behind() {
+	if c.signals.behind() || c.secrets.behind() && c.shard.TakesSecretRequests() {
 		next = min(next, c.clock())
 	}
 	c.edge.flush()

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/peer"
 )
 
 // The message is malformed, so the shard counts it when it has read it.
@@ -33,5 +34,29 @@ func TestAMessageNeitherWaitsForThePhonesSignalsNorIsShedForThem(t *testing.T) {
 	}
 	if len(handled) != waiting || !slices.IsSorted(handled) {
 		t.Errorf("%d of %d signals were handled, in order: %v (%v)", len(handled), waiting, slices.IsSorted(handled), err)
+	}
+}
+
+// Bug 3260. No request is entitled, so the shard counts each when it has read it.
+func TestAMessageDoesNotWaitForAStormsRequestsForSecrets(t *testing.T) {
+	const requests = 4 * secretsPerTurn
+	socket := &slowSocket{now: mono.Time(time.Hour)}
+	d, from := newDriver(t, socket), federationtest.Plane.Shard().Node(1)
+	for range requests {
+		d.Packets.Message(socket.now, from, peer.EdgeMessage(&peer.AskSecret{}))
+	}
+	d.Packets.Message(socket.now, from, []byte{0xff})
+	d.Packets.Turn(nil)
+
+	read := func() uint64 { return d.Control.Shard().Status().Counters["messages_malformed"] }
+	next, err := d.Control.Turn()
+	if err != nil || read() != 1+secretsPerTurn {
+		t.Fatalf("the first turn read %d: %v", read(), err)
+	}
+	for turns := 0; err == nil && next <= socket.now && turns < requests; turns++ {
+		next, err = d.Control.Turn()
+	}
+	if read() != 1+requests {
+		t.Errorf("%d were read in all (%v)", read(), err)
 	}
 }

@@ -80,8 +80,8 @@ type PacketLoop struct {
 	governor  triage.Governor
 	logged    triage.Level
 
-	signals, messages []task // for the control loop
-	submitAt          mono.Time
+	signals, secrets, messages []task // for the control loop
+	submitAt                   mono.Time
 
 	recorder *flight.Recorder
 	radios   flight.Senders

@@ -38,20 +38,26 @@ func (l *PacketLoop) offer(t task, by mono.Time) {
 	l.submit(t, by)
 }
 
-// pass gives the control loop a message in this turn, ahead of any signals, unless too many messages wait.
+// pass gives the control loop a message in this turn, unless too many wait. Any but a request for a secret goes ahead of all signals.
 func (l *PacketLoop) pass(from session.NodeID, msg []byte) {
-	if l.control.tasks.len() >= l.control.maxTasks {
+	gathered, waiting := &l.messages, &l.control.tasks
+	if peer.AsksSecret(msg) {
+		gathered, waiting = &l.secrets, &l.control.secrets.mailbox
+	}
+	if waiting.len() >= l.control.maxTasks {
 		l.shed++
 		return
 	}
 	arrivedAt := l.now.Add(-l.waited)
-	l.messages, l.submitAt = append(l.messages, func(s *shard.Shard) { s.ReceiveSince(arrivedAt, from, msg) }), l.now
+	*gathered, l.submitAt = append(*gathered, func(s *shard.Shard) { s.ReceiveSince(arrivedAt, from, msg) }), l.now
 }
 
 func (l *PacketLoop) submitTasks() {
 	l.control.signals.put(l.signals...)
+	l.control.secrets.put(l.secrets...)
 	clear(l.signals)
-	l.signals, l.submitAt = l.signals[:0], mono.Never
+	clear(l.secrets)
+	l.signals, l.secrets, l.submitAt = l.signals[:0], l.secrets[:0], mono.Never
 	l.submitMessages()
 }
 

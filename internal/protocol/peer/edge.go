@@ -24,6 +24,11 @@ func ReadEdgeMessage(msg []byte) wire.Coder {
 	return edgeMessages.Decode(msg[1:])
 }
 
+// AsksSecret reports whether a message is an AskSecret, without reading it.
+func AsksSecret(msg []byte) bool {
+	return len(msg) > 0 && msg[0] == FormatEdge && edgeMessages.Begins(msg[1:], (*AskSecret)(nil))
+}
+
 // Authenticated tells the edge that relayed a challenge that the UE's RES* was right.
 type Authenticated struct {
 	Session session.ID
