@@ -12,6 +12,7 @@ import (
 	"time"
 
 	cache "baton/internal/base/memory"
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
@@ -36,12 +37,17 @@ func BenchmarkCalls(b *testing.B) {
 		for _, kind := range []struct {
 			name           string
 			prepaid, local int // per cent
-		}{{"postpaid", 0, 0}, {"prepaid", 100, 0}, {"local", 30, 100}, {"mixed", 30, 10}} {
+			pauses, stalls bool
+		}{
+			{name: "postpaid"}, {name: "prepaid", prepaid: 100}, {name: "local", prepaid: 30, local: 100}, {name: "mixed", prepaid: 30, local: 10},
+			{"pausing", 30, 10, true, false}, {"late", 30, 10, true, true},
+		} {
 			b.Run(fmt.Sprint(kind.name, "-", calls), func(b *testing.B) {
 				c := newCallBench(b, calls, kind.prepaid, kind.local)
 				c.r.wait(1500 * ms) // until the calls are established, and the mirror has its copy
 				c.require(c.pair.Machines[0].Role().Serves() != c.pair.Machines[1].Role().Serves(), "it has no mirror")
-				c.inLoop, c.inLanes, c.inStream, c.heard = 0, 0, 0, 0
+				c.pauses, c.stalls = kind.pauses, kind.stalls
+				c.inLoop, c.inLanes, c.inStream, c.heard, c.spoken = 0, 0, 0, 0, 0
 				streamed := c.streamed()
 				defer debug.SetGCPercent(debug.SetGCPercent(-1)) // nearly all the garbage is the nodes'
 				for b.Loop() {
@@ -49,7 +55,7 @@ func BenchmarkCalls(b *testing.B) {
 					c.runSecond()
 				}
 				seconds := float64(calls * b.N)
-				c.require(float64(c.heard) > 0.99*2*50*seconds, "only %d frames have arrived", c.heard)
+				c.requireCarried()
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(float64(c.inLoop.Microseconds())/seconds, "loop-µs/call-s")
 				b.ReportMetric(float64((c.inLoop-c.inLanes).Microseconds())/seconds, "serial-µs/call-s")
@@ -76,8 +82,14 @@ type callBench struct {
 	deliveries         []byte
 
 	inLoop, inLanes, inStream time.Duration
-	heard                     int
+	heard, spoken             int
 	behindBy                  time.Duration // how long its datagrams have waited
+
+	pauses      bool // each end of a call talks for half the time
+	stalls      bool // the loop loses 60% of its time, and is pressed now and then
+	stallsUntil mono.Time
+	runsUntil   mono.Time
+	stored      map[records.Kind]int // is counted, unless it is nil
 }
 
 // sent is a turn's datagrams, which cost no allocation.
@@ -96,7 +108,7 @@ func (s *sent) take() (all []udp.Datagram) {
 	return all
 }
 
-func newCallBench(b *testing.B, calls, prepaid, local int) *callBench {
+func newCallBench(b testing.TB, calls, prepaid, local int) *callBench {
 	const perBatch = 100
 	shape := func(kind federation.Kind, replicas int) federationtest.Core {
 		return federationtest.Core{Kind: kind, Shards: 1, Replicas: replicas}
@@ -196,21 +208,64 @@ func (c *callBench) streamed() uint64 {
 	return counters["edge_mirror_bytes"]
 }
 
+// requireCarried allows for the frames that are still on their way.
+func (c *callBench) requireCarried() {
+	onTheirWay := c.spoken / 100
+	if c.stalls {
+		onTheirWay = 2 * 3 * len(c.r.phones)
+	}
+	c.require(c.heard > c.spoken-onTheirWay, "only %d of %d frames have arrived", c.heard, c.spoken)
+}
+
+// speaks reports whether a stream has a frame in a millisecond that is its own. In a pause it has one in eight.
+func (c *callBench) speaks(n, stream int) bool {
+	const spurt, cycle = 50, 104
+	turn := n/20 + 37*stream + 11*(n%20)
+	if c.pauses && turn%cycle >= spurt && turn%8 != 0 {
+		return false
+	}
+	c.spoken++
+	return true
+}
+
+// isStalled draws stalls of 10 to 40 ms.
+func (c *callBench) isStalled() bool {
+	now := c.Now()
+	if c.stalls && now >= c.runsUntil {
+		stall := time.Duration(10+c.r.Rand.Uint64()%31) * ms
+		c.stallsUntil, c.runsUntil = now.Add(stall), now.Add(stall*10/6)
+		if c.r.Rand.Uint64()%50 == 0 {
+			c.edge.Pressed(now)
+		}
+	}
+	return now < c.stallsUntil
+}
+
 // tick is a millisecond's frames, and a turn.
 func (c *callBench) tick(n int) {
 	c.r.After(ms, func() { c.tick(n + 1) })
-	for _, packet := range c.down[n%20] {
-		c.SendPacket(packet)
+	for i, packet := range c.down[n%20] {
+		if c.speaks(n, 3*i+1) {
+			c.SendPacket(packet)
+		}
 	}
 	var read sent
-	for _, datagram := range c.up[n%20] {
-		read.add(c.tunnel, datagram)
+	for i, datagram := range c.up[n%20] {
+		if c.speaks(n, i) {
+			read.add(c.tunnel, datagram)
+		}
 	}
 	c.fromGNBs = append(c.fromGNBs, read.all...)
+	stalled := c.isStalled()
 	for _, batch := range [][]udp.Datagram{c.fromCore, c.fromGNBs} {
 		for i := range batch {
-			batch[i].Waited = c.behindBy
+			if batch[i].Waited = max(batch[i].Waited, c.behindBy); stalled {
+				batch[i].Waited += ms
+			}
 		}
+	}
+	if stalled {
+		return
 	}
 	began := time.Now()
 	c.turn()
@@ -222,19 +277,27 @@ func (c *callBench) tick(n int) {
 	for _, d := range c.toGNBs.take() {
 		if m, _ := gtpu.Parse(d.Data); m.Type == gtpu.EchoRequest {
 			c.fromGNBs = append(c.fromGNBs, udp.Datagram{From: c.tunnel, Data: gtpu.AppendEchoResponse(nil, m.Sequence)})
-		} else if len(m.Payload) > 0 && m.Payload[12] == farEnd.As4()[0] {
-			c.heard++
 		} else {
-			c.heard += 2 // for both of its UEs
+			c.heard++
 		}
 	}
 }
 
 func (c *callBench) turn() {
-	now := c.Now()
+	now, patience := c.Now(), patience
+	if c.stalls {
+		patience = 80 * ms // as a pressed host's
+	}
 	c.edge.FromCore(now, c.fromCore, patience)
 	c.edge.FromGNBs(now, c.fromGNBs, patience)
 	c.edge.Flush(now)
 	c.edge.KeepChanges()
+	if c.stored != nil {
+		for change := range c.machine.Store.AppendTurn(nil).All() {
+			if !change.Deletes {
+				c.stored[change.Kind]++
+			}
+		}
+	}
 	c.machine.Commit(pairtest.Output{Deliveries: c.deliveries})
 }

@@ -38,6 +38,26 @@ func TestSuccessorsBillSteadyCallsExactlyFromTheJournal(t *testing.T) {
 	r.requireExactBills()
 }
 
+// A call reports twice a second, and each report stores its books. Neither pauses nor a late loop may add much to that.
+func TestACallSecondStoresNoMoreWhenItPausesOrItsEdgeIsLate(t *testing.T) {
+	const calls, seconds = 100, 6
+	for _, kind := range []struct {
+		name           string
+		pauses, stalls bool
+	}{{"steady", false, false}, {"pausing", true, false}, {"late", false, true}, {"pausing and late", true, true}} {
+		t.Run(kind.name, func(t *testing.T) {
+			c := newCallBench(t, calls, 30, 10)
+			c.r.wait(1500 * ms)
+			c.pauses, c.stalls, c.stored, c.heard, c.spoken = kind.pauses, kind.stalls, map[records.Kind]int{}, 0, 0
+			c.r.wait(seconds * second)
+			c.requireCarried()
+			books, checkpoints := float64(c.stored[records.Counters])/calls/seconds, float64(c.stored[records.Checkpoint])/calls/seconds
+			t.Logf("%.2f books and %.2f checkpoints", books, checkpoints)
+			c.require(books >= 2 && books < 2.75 && checkpoints <= 0.5, "a call-second has stored %.2f books and %.2f checkpoints", books, checkpoints)
+		})
+	}
+}
+
 // Bug 2380: an interval that began before a gNB's first packet named no gNB, so a successor billed its unproven frames.
 func TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)

@@ -37,7 +37,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 
 // Add creates a phone that is switched on, hears nothing and has no session.
 func (b *Beam) Add(sim SIM, cell session.Cell) Index {
-	p := &phone{env: &b.env, index: Index(len(b.phones)), sim: sim, cell: cell, alarms: alarms{mono.Never, mono.Never}}
+	p := &phone{env: &b.env, index: Index(len(b.phones)), sim: sim, cell: cell, alarms: noAlarms}
 	b.phones = append(b.phones, p)
 	return p.index
 }

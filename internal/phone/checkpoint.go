@@ -28,9 +28,9 @@ type checkpointed struct {
 	flowsInBooks int
 	renewals     flow.Rate // see renewForRoom
 	accounts     flow.Rate // see opensAccount
-	// filterDirty says that its strangerFilter has changed. filterRate limits the checkpoints for that.
-	filterDirty bool
-	filterRate  flow.Rate
+	// filterAt is when a checkpoint is due for a change of its strangerFilter, or zero. filterRate limits those.
+	filterAt   mono.Time
+	filterRate flow.Rate
 }
 
 // outdate has the edge take a new checkpoint.
@@ -115,10 +115,15 @@ const (
 	filterBurst = 8
 )
 
-func (p *phone) filterChanged() {
-	if r := p.relayed; r != nil && !r.filterDirty {
-		r.filterDirty = true
-		p.wake(p.now)
+func (p *phone) filterChanged() { p.keepFilterBy(p.now) }
+
+// filterChangesOn is filterChanged for a stranger's further frames, which have no burst. A late edge may take many before its UE's answer.
+func (p *phone) filterChangesOn() { p.keepFilterBy(p.now.Add(filterEvery)) }
+
+func (p *phone) keepFilterBy(at mono.Time) {
+	if r := p.relayed; r != nil && (r.filterAt == 0 || at < r.filterAt) {
+		r.filterAt = at
+		p.wake(at)
 	}
 }
 
@@ -128,9 +133,11 @@ func (p *phone) stepCheckpoint() {
 	case p.wallet.sliceRunsLow():
 		p.wallet.setCeiling()
 		p.outdate()
-	case p.isBetweenIntervals() && p.framesUntilCheckpoint() < reportAfterFrames: // or it would end the next interval
+	case p.wantsInterval(dropsAfter) && p.framesUntilCheckpoint() < reportAfterFrames: // or it would end the next interval
 		p.outdate()
-	case !r.filterDirty:
+	case r.filterAt == 0:
+	case p.now < r.filterAt:
+		p.wake(r.filterAt)
 	case r.filterRate.Allows(p.now, filterEvery, filterBurst*filterEvery):
 		p.outdate()
 	default:

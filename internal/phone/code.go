@@ -45,7 +45,7 @@ func (p *phone) appendState(buf []byte, now mono.Time, packets bool) []byte {
 
 // readState returns a phone that is in no Beam yet.
 func readState(state []byte, now mono.Time) (*phone, error) {
-	p := &phone{relayed: &relayed{}, alarms: alarms{mono.Never, mono.Never}}
+	p := &phone{relayed: &relayed{}, alarms: noAlarms}
 	return p, p.read(state, now)
 }
 

@@ -60,6 +60,8 @@ func (p *phone) heardFrom(node session.NodeID) {
 	}
 }
 
+func (p *phone) probeIsDue() bool { return p.probeAt != 0 && p.now >= p.probeAt }
+
 func (p *phone) expectNothing() { p.probeAt, p.overdue, p.probedAt, p.probes = 0, 0, 0, probedNone }
 
 // expect sets a time by which the phone should hear from its leg 0, unless it is probing already.
@@ -72,7 +74,7 @@ func (p *phone) expect(within time.Duration) {
 // expectAnswer is expect, and sets a timer for that time too.
 func (p *phone) expectAnswer(within time.Duration) {
 	p.expect(within)
-	p.wake(p.probeAt)
+	p.remind(p.probeAt)
 }
 
 func (e *env) idlePatience() time.Duration {
@@ -124,17 +126,21 @@ func (p *phone) stepContact() {
 	if p.state != served {
 		return
 	}
-	if p.probeAt == 0 && p.now.Sub(p.heardAt) >= p.idlePatience() || p.probeAt != 0 && p.now >= p.probeAt {
+	if p.probeAt == 0 && p.now.Sub(p.heardAt) >= p.idlePatience() || p.probeIsDue() {
 		p.answerSilence()
 	}
 	if p.state == served {
-		at := cmp.Or(p.probeAt, p.heardAt.Add(p.idlePatience()))
-		if p.isBetweenIntervals() && p.probedAt == 0 { // its frames are their own clock, and a timer would end the next
-			at = max(at, p.now.Add(p.reportPatience()))
-		}
-		p.wake(at)
+		p.remind(p.contactAt())
 		p.keepWaysOpen()
 	}
+}
+
+// contactAt returns when stepContact is next to run. A call that talks is looked at with its next report, since its frames are their own clock.
+func (p *phone) contactAt() mono.Time {
+	if p.probedAt == 0 && p.wantsInterval(pausedAfter) {
+		return p.callReportsAt()
+	}
+	return cmp.Or(p.probeAt, p.heardAt.Add(p.idlePatience()))
 }
 
 // answerSilence takes the next step for a phone whose word is overdue.

@@ -148,6 +148,7 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 	if packet.Class == frame.Voice && terms == takenPaid {
 		p.flows.interval.noteVoice(s, origin, packet)
 	}
+	p.flows.interval.notePacket(packet.Class)
 	p.takeFirst(from, s, origin, packet, ip, terms)
 }
 
@@ -183,11 +184,16 @@ func (p *phone) tookVoice() {
 	case p.inInterval:
 	case p.ticket != nil:
 		p.awaitLull()
-	case !p.inCall(p.now): // or the frames that it sends see to this
-		p.listen()
-		p.tendLegs()
-		p.sayMuted()
+	case !p.inCall(p.now):
+		p.listenMuted()
 	}
+}
+
+// listenMuted does for a frame that is taken what a call's own frames otherwise do.
+func (p *phone) listenMuted() {
+	p.listen()
+	p.tendLegs()
+	p.sayMuted()
 }
 
 // sayMuted keeps a call's first claim on the allowance of voice, at replicas that have never heard it speak.

@@ -257,7 +257,7 @@ func (w *wallet) noteLost(host walletHost, o *flowAccount, lost uint64) {
 func (w *wallet) closeBy(host walletHost, at mono.Time) {
 	if w.closeAt == 0 || at < w.closeAt {
 		w.closeAt = at
-		host.wake(at)
+		host.remind(at)
 	}
 }
 
@@ -273,7 +273,7 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 		if w.tellOfCredit(host) && now < leftAt.Add(recentFor) {
 			host.wake(now.Add(legsFirst))
 		}
-		host.wake(w.closeAt)
+		host.remind(w.closeAt)
 		return
 	}
 	w.closeAt = 0

@@ -157,7 +157,7 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 	case host.exemptionOf(address) != session.Charged:
 		return true
 	case ip.Automatic():
-		return sf.charge(host, h.strangerAt(sender), len(ip))
+		return sf.charge(host, h.strangerAt(sender), frame.Data, len(ip))
 	default:
 		sf.answerHost(host, sender)
 	}
@@ -196,7 +196,7 @@ func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, pa
 	}
 	s := h.strangerAt(sender)
 	switch {
-	case sf.charge(host, s, packet.Size):
+	case sf.charge(host, s, packet.Class, packet.Size):
 		return takenPaid
 	case s.greets(packet) && meter.AllowsHostGreeting(&h.greetings, host.clock(), packet.Size):
 		s.greeted += uint64(packet.Size)

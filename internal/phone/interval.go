@@ -1,8 +1,8 @@
 package phone
 
 import (
-	"cmp"
 	"math"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
@@ -11,13 +11,16 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// Nearly every frame of a call is like the one before it. So a phone decides once for an interval, of half a second at most, that its call
-// may go on: the plan, the credit, the far end, the flows and the legs. A frame that fits the interval is numbered, sealed and
+// Nearly every frame of a call is like the one before it. So a phone decides once for an interval, until its next report, that its call
+// may go on: the plan, the credit, the far end and the flows. A frame that fits the interval is numbered, sealed and
 // delivered as any other, but is only tallied. The wallet and the counts are given the sums when the interval ends.
 //
-// Anything else that happens to the phone ends its interval first: a timer, a signal, a call of the Beam, a packet that does not fit.
-// So no other code ever sees a frame that is tallied and not counted, and no decision outlives what it rests on.
+// Anything else that happens to the phone ends its interval first: a timer that is due, a signal, a call of the Beam, a packet that does
+// not fit. So no other code ever sees a frame that is tallied and not counted, and no decision outlives what it rests on.
 // Intervals begin when an edge stores a phone's books, and it then stores only each frame's step: see tally.go.
+//
+// Lateness must not end one, or an edge that is behind would have more to do for each call. So a call's legs are tended, and its
+// silences judged, within the interval. Those read no count, and end it before they repeat a packet or report.
 
 const (
 	// An interval takes at most mostRoom bytes each way. With credit for less than leastRoom it is not worth beginning.
@@ -35,11 +38,13 @@ type interval struct {
 	credit session.Version // and paid
 	far    session.Address
 	tagged bool
-	wanted bool // frames have come since the last interval began
+	unused bool // data has ended the last interval before any frame came
 
 	network session.Network
-	down    session.ReplicaSet // as when its legs were chosen
+	up      session.ReplicaSet // as when its legs were last tended
 	narrow  bool               // see keepsToOneReplica
+	settled bool               // tendLegs has nothing to do while those two stand,
+	turns   bool               // or not before its turn
 	watches bool               // it has another core to flee to
 	isNew   bool               // at this one
 	keepsUp bool               // the books show its uplink
@@ -53,70 +58,91 @@ type interval struct {
 	firstNumber            frame.Number
 	firstAcked, firstRound uint64
 
-	room                 uint16
-	framesUp, framesDown uint8 // the most
+	room, awaited        uint16 // the second is the uplink that had no Ack at its beginning
+	framesUp, framesDown uint8  // the most
 	tally                tally
 	unproven             roundBytes
 }
 
 // noteVoice follows a frame of the downlink that was paid for by itself.
 func (iv *interval) noteVoice(s *source, origin *frame.Origin, packet *frame.Packet) {
-	*iv = interval{source: s, origin: origin.ID, epoch: origin.Epoch, credit: origin.Credit, far: packet.Source, tagged: packet.Tagged(), wanted: true}
+	*iv = interval{source: s, origin: origin.ID, epoch: origin.Epoch, credit: origin.Credit, far: packet.Source, tagged: packet.Tagged()}
+}
+
+// notePacket follows any packet that was counted by itself. A UE that mostly carries data must not begin an interval after each.
+func (iv *interval) notePacket(class frame.Class) {
+	iv.unused = class == frame.Data && iv.tally.framesUp == 0 && iv.tally.framesDown == 0
 }
 
 func (iv *interval) originOf() *frame.Origin {
 	return &frame.Origin{ID: iv.origin, Epoch: iv.epoch, Credit: iv.credit}
 }
 
-// beginInterval begins one if the phone is in a call both ways, and nothing about that needs watching frame by frame.
+// beginInterval begins one if the phone is in a call both ways, and nothing about that needs counting frame by frame.
 func (p *phone) beginInterval() {
-	f := p.flows
-	if f == nil || !f.interval.wanted {
+	if !p.wantsInterval(dropsAfter) || !p.isUndisturbed() || !p.hasSettledDownlink() || !p.hasSettledUplink() {
 		return
 	}
-	iv := &f.interval
-	iv.wanted = false
-	if !p.isUndisturbed() || !p.hasSettledLegs() || !p.hasSettledDownlink() || !p.hasSettledUplink() || !p.isStillUndisturbed() {
-		return
-	}
+	iv := &p.flows.interval
 	room, reports := min(p.wallet.carefreeBytes(), mostRoom), p.usage.quietFor(mostRoom)
-	iv.endsAt = min(p.now.Add(p.reportPatience()), reports.until, cmp.Or(p.turnAt, mono.Never))
+	iv.endsAt = reports.until // a report that is late ends it no sooner
 	if room < leastRoom || p.now >= iv.endsAt {
 		return
 	}
 	iv.room, iv.framesDown, iv.framesUp = uint16(room), reports.frames, p.framesUntilCheckpoint()
 	iv.tally, iv.unproven = tally{}, roundBytes{}
+	iv.watches, iv.isNew = p.hasOtherCover(), p.now.Sub(p.arrivedAt) < dropsAfter
+	p.noteLegs()
 	p.wallet.closeBy(p, p.now.Add(closeEvery))
-	p.reportBy(min(p.now.Add(p.reportPatience()), p.wallet.closeAt)) // so the tick ends no interval of its own
+	p.reportBy(p.callReportsAt())
 	p.inInterval, p.dueCopies.serials = true, [2]radio.Serial{}
 }
 
-// isBetweenIntervals reports whether one is likely to begin in this turn.
-func (p *phone) isBetweenIntervals() bool {
-	return p.relayed != nil && p.flows != nil && p.flows.interval.wanted && p.now.Sub(p.flows.voiceAt) <= pausedAfter
+// callReportsAt returns when an interval that began now would report. The wallet's tick falls on a report, and so ends none of its own.
+func (p *phone) callReportsAt() mono.Time {
+	at := p.now.Add(p.reportPatience())
+	if p.wallet.closeAt > p.now {
+		return min(at, p.wallet.closeAt)
+	}
+	return at
 }
 
-// isUndisturbed reports whether a call is under way, and neither it nor its phone is in any procedure.
+// wantsInterval reports whether a relayed phone's call has had frames both ways, and one within some time.
+func (p *phone) wantsInterval(within time.Duration) bool {
+	f := p.flows
+	return p.relayed != nil && f != nil && f.interval.source != nil && !f.interval.unused &&
+		p.now.Sub(max(f.voiceAt, f.voiceTakenAt)) <= within && p.now.Sub(f.voiceAt) <= lastingAfter
+}
+
+// isUndisturbed reports whether neither a call nor its phone is in any procedure.
 func (p *phone) isUndisturbed() bool {
 	f, profile := p.flows, &p.wallet.profile
 	stays := p.state == served && p.away == 0 && p.ticket == nil && p.leaveBy == 0 && p.withdrawBy == 0 && !p.frozen() && !p.mayHaveLeft()
 	inContact := p.now >= p.deafUntil && p.probes == probedNone && (!p.reportWindow.unwoken || !p.isArriving()) && len(p.reportWindow.waiting) == 0
 	allowed := !profile.Barred && profile.Service.Voice && !profile.Service.NarrowsVoice() && p.version == profile.Version && !p.cfg.ForEmergency
-	talks := p.now.Sub(f.voiceAt) <= dropsAfter && p.now.Sub(max(f.voiceAt, f.voiceTakenAt)) <= pausedAfter && !f.standing.InDoubt(p.now) && !p.inSilence()
+	placed := !f.standing.Held(p.now) && p.covered(p.node.Core())
 	sealed := p.cipher.Packets != nil && p.counter <= math.MaxUint32-lastCounters
-	return stays && inContact && allowed && talks && sealed && f.countedUnder == p.epoch && p.exemptionOf(f.interval.far) == session.Charged
+	return stays && inContact && allowed && placed && sealed && f.countedUnder == p.epoch && p.exemptionOf(f.interval.far) == session.Charged
 }
 
-// hasSettledLegs reports whether tendLegs has nothing to do while the beacons say what they do now.
-func (p *phone) hasSettledLegs() bool {
+// noteLegs notes what the beacons say, and whether tendLegs has anything to do while they say so.
+func (p *phone) noteLegs() {
 	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
-	iv.down, iv.narrow, iv.watches = a.down, p.keepsToOneReplica(a), p.hasOtherCover()
-	iv.isNew = p.now.Sub(p.arrivedAt) < dropsAfter
-	up := a.up(p.now)
+	iv.up, iv.narrow = a.up(p.now), p.keepsToOneReplica(a)
 	untroubled := p.shunned == 0 && p.flows.strandedAt == 0 && p.now.Sub(max(p.lameAt, p.sentOnAt)) >= recentFor
 	first, second := p.replicas.Of(0), p.replicas.Of(1)
-	wanted, awaitsTurn := p.replicas == p.wantedLegs(a, up, iv.narrow), p.turnAt != 0 && !iv.narrow && first != second
-	return untroubled && a.listened(p.now) && up.Has(first) && up.Has(second) && (wanted && p.turnAt == 0 || !wanted && awaitsTurn)
+	wanted := p.replicas == p.wantedLegs(a, iv.up, iv.narrow)
+	iv.turns = !wanted && p.turnAt != 0 && !iv.narrow && first != second
+	iv.settled = untroubled && iv.up.Has(first) && iv.up.Has(second) && (wanted && p.turnAt == 0 || iv.turns)
+}
+
+// watchLegs is tendLegs for an interval, which it may end.
+func (p *phone) watchLegs() {
+	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
+	if !iv.settled || a.up(p.now) != iv.up || p.keepsToOneReplica(a) != iv.narrow || iv.turns && p.now >= p.turnAt {
+		p.tendLegs()
+		p.noteLegs()
+	}
 }
 
 // hasSettledDownlink reports whether the far end's frames may be taken, and would add to counts that have begun.
@@ -153,8 +179,8 @@ func (p *phone) hasSettledUplink() bool {
 		iv.gateway = 0
 		return f.sentToPhones != nil && f.sentToPhones.Same(p.sentToPhonesCount())
 	}
-	iv.gateway = iv.flow.To
-	return o.receipt != nil
+	iv.gateway, iv.awaited = iv.flow.To, uint16(min(o.sent-min(o.sent, o.lost+iv.firstAcked), mostAcked-mostRoom))
+	return true
 }
 
 // endInterval counts what a phone has tallied, if it is in an interval. p may be nil.
@@ -169,7 +195,6 @@ func (p *phone) endInterval() *phone {
 func (p *phone) countTally() {
 	iv := &p.flows.interval
 	t := iv.tally
-	iv.wanted = t.framesUp > 0 || t.framesDown > 0
 	p.noteBooks()
 	if t.framesUp > 0 {
 		p.payFor(iv.flow, frame.Voice, int(t.bytesUp)) // it fits the interval's room
@@ -209,7 +234,7 @@ func (p *phone) tallyUplink(ip session.Packet) bool {
 	if p.now >= iv.endsAt || t.framesUp >= iv.framesUp || int(t.bytesUp)+len(ip) > int(iv.room) {
 		return false
 	}
-	if !ip.Voice() || ip.Destination() != iv.far || ip.Tagged() != iv.tagged || !isPlainVoice(ip, false) || !p.isStillUndisturbed() {
+	if !ip.Voice() || ip.Destination() != iv.far || ip.Tagged() != iv.tagged || !isPlainVoice(ip, false) || f.talk.omits || p.probeIsDue() {
 		return false
 	}
 	classifier := f.classifier
@@ -225,20 +250,23 @@ func (p *phone) tallyUplink(ip session.Packet) bool {
 	return true
 }
 
-// isStillUndisturbed looks at what can change with no word to the phone: the time, and what its Beam has heard of its core.
-func (p *phone) isStillUndisturbed() bool {
-	f, a := p.flows, p.monitor.shard(p.node.Shard())
-	iv, unheard := &f.interval, p.now.Sub(f.voiceTakenAt)
-	legsStay := a.down == iv.down && a.listened(p.now) && p.keepsToOneReplica(a) == iv.narrow
-	coreAnswers := p.probeAt == 0 || p.now < p.probeAt
-	hears := unheard < suspectAfter || unheard < lastingAfter && p.symptom() == session.SymptomNone
-	return legsStay && coreAnswers && hears && p.now.Sub(f.voiceAt) <= dropsAfter
+// sendTallied sends a frame that tallyUplink has taken.
+func (p *phone) sendTallied(ip session.Packet) {
+	f, iv := p.flows, &p.flows.interval
+	s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, iv.settled || p.now.Sub(p.lameAt) > overtaking)
+	if !f.standing.Redials(p.now) {
+		p.listen()
+	}
+	p.transmit(radio.KindPacket, s)
+	if p.expect(signalPatience); p.mayFlee() {
+		p.watchCore()
+	}
 }
 
 // mayFlee reports whether watchCore could have anything to do.
 func (p *phone) mayFlee() bool {
 	iv := &p.flows.interval
-	return iv.watches && (iv.isNew || p.missesCore(p.silentSince(p.monitor.shard(p.node.Shard()))))
+	return iv.watches && (iv.isNew || !iv.settled || p.missesCore(p.silentSince(p.monitor.shard(p.node.Shard()))))
 }
 
 // takeInInterval takes a fresh record's packet, and reports whether that fits the interval. If not, it has changed nothing.
@@ -275,6 +303,9 @@ func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
 		s |= stepDown(len(ip), packet.Number-min(packet.Number, iv.firstNumber), round)
 	}
 	p.addStep(s)
+	if ip != nil && !p.inCall(p.now) {
+		p.listenMuted()
+	}
 	return true
 }
 
@@ -311,16 +342,16 @@ func (p *phone) addStep(s Step) {
 
 func (p *phone) ackFitsInterval(ack *frame.Ack, with *frame.Packet) bool {
 	iv := &p.flows.interval
-	return ack.By != 0 && ack.By == iv.gateway && ack.Credit == iv.rating && ack.Taken <= iv.firstAcked+mostAcked && with.Receiver.SameReceiver(p.incarnation())
+	sent := iv.firstAcked + uint64(iv.awaited) + uint64(iv.tally.bytesUp) // any more is another edge's: see skipPredecessor
+	return ack.By != 0 && ack.By == iv.gateway && ack.Credit == iv.rating && ack.Taken <= sent && with.Receiver.SameReceiver(p.incarnation())
 }
 
 // fitsInterval reports whether a packet is of the interval's call, and any Ack with it too.
 func (p *phone) fitsInterval(origin *frame.Origin, packet *frame.Packet) bool {
-	f, iv, ack := p.flows, &p.flows.interval, &origin.Ack
+	iv, ack := &p.flows.interval, &origin.Ack
 	sameFlow := origin.ID == iv.origin && origin.Epoch == iv.epoch && origin.Credit == iv.credit && packet.Receiver == iv.source.Receiver
 	sameCall := packet.Class == frame.Voice && packet.Source == iv.far && packet.Tagged() == iv.tagged
-	goesOn := p.now < iv.endsAt && p.now.Sub(f.voiceTakenAt) <= dropsAfter && p.inCall(p.now)
-	return sameFlow && sameCall && (ack.By == 0 || p.ackFitsInterval(ack, packet)) && goesOn
+	return sameFlow && sameCall && (ack.By == 0 || p.ackFitsInterval(ack, packet)) && p.now < iv.endsAt
 }
 
 func (iv *interval) hasRoomFor(packet *frame.Packet) bool {

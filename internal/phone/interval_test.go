@@ -74,7 +74,7 @@ func newCallerIn(t *federation.Topology, intervals bool, allowance uint64, far s
 	c.beam, c.core = NewBeam(Config{Topology: t, Rand: rand.NewChaCha8([32]byte{})}, c, c), radio.NewWriter(toPhone{c}, 1)
 	c.beam.SetRelay(1, c)
 	c.beam.advance(c.now)
-	p := &phone{id: session.NewID(federationtest.Ground.Shard(), 1), address: pathtest.Address(0), version: 1, alarms: alarms{mono.Never, mono.Never}, relayed: &relayed{}}
+	p := &phone{id: session.NewID(federationtest.Ground.Shard(), 1), address: pathtest.Address(0), version: 1, alarms: noAlarms, relayed: &relayed{}}
 	c.beam.place(p, federationtest.Plane.Core())
 	c.phone, p.state, p.heardAt = p, served, c.now
 	c.beam.bySession.Put(p.id, p)
@@ -96,7 +96,7 @@ func (c *caller) receive(origin frame.Origin, packet frame.Packet) {
 
 func (c *caller) endTurn() {
 	c.beam.Flush(c.now)
-	c.phone.flows.interval.wanted = c.phone.flows.interval.wanted && c.intervals
+	c.phone.flows.interval.unused = c.phone.flows.interval.unused || !c.intervals
 	c.beam.TakeBooks(func(_ Index, books []byte, _ bool) { c.books, c.steps = slices.Clone(books), nil })
 }
 

@@ -187,7 +187,7 @@ func (p *phone) useLegs(r session.Replicas) {
 // replaceFirst moves leg 0 off a replica that has failed, and repeats what that cannot have passed on.
 // Lost voice is repeated only to a replica with room, where it holds up no frame that is in time.
 func (p *phone) replaceFirst(r session.Replicas, failedAt mono.Time, voiceLost bool) {
-	unused := !p.replicas.Has(r.Of(0))
+	unused := !p.endInterval().replicas.Has(r.Of(0))
 	p.useLegs(r)
 	if unused && voiceLost { // if it once had a leg, it still lacks a report, and would hold the downlink for one
 		p.report()

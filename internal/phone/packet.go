@@ -88,21 +88,17 @@ func (p *phone) send(ip session.Packet) {
 	if p.address == 0 || !ip.Valid() || ip.Tagged() && p.relayed == nil {
 		return
 	}
-	if p.inInterval && p.tallyUplink(ip) {
-		iv := &p.flows.interval
-		p.noteOffer(ip)
-		s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, true)
-		p.listen()
-		p.transmit(radio.KindPacket, s)
-		if p.expect(signalPatience); p.mayFlee() {
-			p.watchCore()
-		}
-		return
-	}
-	if p.endInterval(); p.state == served && p.away == 0 && p.now >= p.deafUntil {
+	if p.inInterval {
+		p.watchLegs()
+	} else if p.state == served && p.away == 0 && p.now >= p.deafUntil {
 		p.tendLegs()
 	}
 	p.noteOffer(ip)
+	if p.inInterval && p.tallyUplink(ip) {
+		p.sendTallied(ip)
+		return
+	}
+	p.endInterval()
 	s := p.stamp(ip)
 	if s != nil && s.packet.Class == frame.Voice && !p.flows.standing.Redials(p.now) { // beacons cost a full core about as much as the call would
 		p.listen()
@@ -129,7 +125,7 @@ func (p *phone) send(ip session.Packet) {
 	case s.packet.Class == frame.Voice:
 		p.transmit(radio.KindPacket, s)
 		// The frames are their own clock, which spares a timer for each.
-		if p.probeAt != 0 && p.now >= p.probeAt {
+		if p.probeIsDue() {
 			p.step()
 		}
 		if p.ticket != nil {
@@ -187,6 +183,7 @@ func (p *phone) stamp(ip session.Packet) *sent {
 	}
 	s := p.number(to, p.wallet.profile.Rating(), class, exemption, ip, p.state == served && p.away == 0 && p.now.Sub(p.lameAt) > overtaking)
 	p.noteSent(class, 1)
+	f.interval.notePacket(class)
 	return s
 }
 
@@ -252,7 +249,7 @@ func (p *phone) eachRecent(since mono.Time, visit func(*sent)) {
 	if p.flows == nil {
 		return
 	}
-	r := &p.flows.recent
+	r := &p.endInterval().flows.recent
 	for i := range r.ring {
 		s := &r.ring[(r.oldest+i)%len(r.ring)]
 		if s.lastAt < since || p.now.Sub(s.at) > recentFor {

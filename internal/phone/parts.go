@@ -17,6 +17,7 @@ import (
 type waker interface {
 	clock() mono.Time
 	wake(at mono.Time)
+	remind(at mono.Time)
 }
 
 // noteSender lets a part speak to the other end of a flow.

@@ -77,6 +77,7 @@ type phone struct {
 
 // step does whatever is due for a phone, and sets its timer.
 func (p *phone) step() {
+	p.alarms.due = mono.Never
 	switch p.endInterval(); {
 	case p.now < p.deafUntil:
 		p.wake(p.deafUntil)

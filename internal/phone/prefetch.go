@@ -29,7 +29,7 @@ const (
 	// How many links the chains of a phone's state have: see memory.Ahead.
 	SenderLinks   = 6
 	receiverLinks = 5
-	timerLinks    = 4
+	timerLinks    = 5
 	alsoLinks     = 3
 	receiverLead  = 3
 )
@@ -116,13 +116,21 @@ func (p *phone) prefetchFlows(size uintptr) {
 }
 
 func (t *timers) prefetch(due, link int) {
-	switch p := t.due[due].phone; link {
-	case 0:
-		memory.PrefetchAll(p)
+	p := t.due[due].phone
+	if link == 0 {
+		memory.PrefetchAll(&p.alarms)
+		return
+	}
+	if t.due[due].at != p.alarms.first { // an earlier entry has taken its place
+		return
+	}
+	switch link {
 	case 1:
+		memory.PrefetchAll(p)
+	case 2:
 		p.prefetchFlows(unsafe.Sizeof(flows{}))
 		p.prefetchBooks(1)
-	case 2: // most timers are for a report, which has the counts and the sources
+	case 3: // most timers are for a report, which has the counts and the sources
 		p.prefetchBooks(2)
 		p.prefetchSourceList()
 	default:

@@ -82,7 +82,7 @@ func (b *Beam) SetRelay(edge session.NodeID, r Relay) { b.edge, b.relay = edge, 
 // AddRelayed creates a relayed phone under one core, and begins its attach. m has its Home and its SUCI.
 func (b *Beam) AddRelayed(now mono.Time, m radio.Attach, cell session.Cell, core session.CoreID) Index {
 	b.advance(now)
-	p := &phone{cell: cell, alarms: alarms{mono.Never, mono.Never}, relayed: &relayed{}}
+	p := &phone{cell: cell, alarms: noAlarms, relayed: &relayed{}}
 	b.place(p, core)
 	m.Edge = b.edge
 	p.newRequest(m)

@@ -31,6 +31,7 @@ type filterHost interface {
 	clock() mono.Time
 	mostUnanswered() uint64
 	filterChanged()
+	filterChangesOn()
 	exemptionOf(far session.Address) session.Exemption
 	takesFree(packet *frame.Packet) bool
 }
@@ -111,13 +112,17 @@ func (all *acquaintances) forgetOldest() {
 }
 
 // charge counts bytes against the plan's limit on strangers, and reports whether they fit.
-func (sf *strangerFilter) charge(host filterHost, s *stranger, bytes int) bool {
+func (sf *strangerFilter) charge(host filterHost, s *stranger, class frame.Class, bytes int) bool {
 	if sf.unanswered+uint64(bytes) > host.mostUnanswered() {
 		return false
 	}
+	if class == frame.Voice && s.paid > 0 {
+		host.filterChangesOn()
+	} else {
+		host.filterChanged()
+	}
 	s.paid += uint64(bytes)
 	sf.unanswered += uint64(bytes)
-	host.filterChanged()
 	return true
 }
 
@@ -151,7 +156,7 @@ func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame
 	}
 	a := sf.phones.at(host.clock(), ip.Destination())
 	if ip.Automatic() {
-		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, len(ip))
+		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, frame.Data, len(ip))
 	}
 	if a.answered != to {
 		a.answered = to
@@ -173,7 +178,7 @@ func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet
 	}
 	a.session = max(a.session, origin.ID)
 	switch {
-	case sf.settle(a, origin.ID) || sf.charge(host, &a.stranger, packet.Size):
+	case sf.settle(a, origin.ID) || sf.charge(host, &a.stranger, packet.Class, packet.Size):
 		return takenPaid
 	case a.greets(packet):
 		a.greeted += uint64(packet.Size)

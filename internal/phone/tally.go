@@ -67,7 +67,8 @@ func (p *phone) appendInterval(w words) words {
 	if iv.gateway == 0 {
 		return w.withCount(upEntry, &f.sentToPhones.Count)
 	}
-	return w.withCount(ackedEntry, &o.receipt.Count)
+	name.Bytes = iv.firstAcked // the first Ack may be yet to come
+	return w.withCount(ackedEntry, &name)
 }
 
 // replay makes books what they would have been after some steps of their interval.

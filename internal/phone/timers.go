@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/memory"
@@ -16,7 +17,12 @@ const (
 )
 
 // alarms are the entries that a phone is known to have in timers, or mono.Never.
-type alarms struct{ first, last mono.Time }
+type alarms struct {
+	first, last mono.Time
+	due         mono.Time // the earliest that has been given to wake since the phone's last step
+}
+
+var noAlarms = alarms{mono.Never, mono.Never, mono.Never}
 
 type timer struct {
 	at    mono.Time
@@ -39,7 +45,24 @@ func (t *timers) soonest() *heap {
 }
 
 // wake has step called at that time, or sooner.
-func (p *phone) wake(at mono.Time) { p.timers.set(p.now, p, at) }
+func (p *phone) wake(at mono.Time) {
+	p.alarms.due = min(p.alarms.due, at)
+	p.remind(at)
+}
+
+// remind is wake for the times that ring can read back: of the report, the wallet's tick, and the watch on the core. Those move often.
+func (p *phone) remind(at mono.Time) { p.timers.set(p.now, p, at) }
+
+// ring follows a phone's timer. One that finds nothing due ends no interval.
+func (p *phone) ring() {
+	next := min(p.alarms.due, cmp.Or(p.usage.reportAt, mono.Never), cmp.Or(p.wallet.closeAt, mono.Never))
+	if !p.inInterval || p.now >= next || p.probeIsDue() {
+		p.step()
+		return
+	}
+	p.remind(min(next, p.contactAt()))
+	p.watchCore()
+}
 
 // set adds an entry for a phone, unless it has one that is as early.
 func (t *timers) set(now mono.Time, p *phone, at mono.Time) {
@@ -76,7 +99,7 @@ func (t *timers) run(now mono.Time) mono.Time {
 			}
 			if entry.at == a.first {
 				a.first = a.last // it serves for any later time too, so the heaps do not fill with those
-				entry.phone.step()
+				entry.phone.ring()
 			}
 		}
 	}

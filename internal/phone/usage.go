@@ -175,7 +175,7 @@ func (u *usageReporter) downlinkIsDue(now mono.Time, class frame.Class) bool {
 func (u *usageReporter) reportBy(host usageHost, at mono.Time) {
 	if u.reportAt == 0 || at < u.reportAt {
 		u.reportAt = at
-		host.wake(at)
+		host.remind(at)
 	}
 }
 
@@ -213,7 +213,7 @@ func (u *usageReporter) step(host usageHost) {
 		host.report()
 	}
 	if u.reportAt != 0 {
-		host.wake(u.reportAt)
+		host.remind(u.reportAt)
 	}
 }
 
@@ -295,7 +295,7 @@ func (u *usageReporter) sent(host usageHost, overdue bool) {
 	default:
 		u.reportAt = min(u.reportAt, now.Add(host.reportPatience()))
 	}
-	host.wake(u.reportAt)
+	host.remind(u.reportAt)
 }
 
 // saved forgets the counts that have not changed since a report which has been saved.
