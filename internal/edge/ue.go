@@ -64,6 +64,7 @@ type ue struct {
 	phone     proxy.UE    // its stand-in towards the core, if hasPhone
 	conn      *connection // nil while it is idle
 	departure *departure  // this edge is a handover's source
+	service   session.Service
 	voice     voiceWatch
 	turn      turn
 
@@ -74,7 +75,6 @@ type ue struct {
 	sessionID   session.ID
 	imsi        session.IMSI // if it has registered with this process
 	attached    bool         // its core has served it, since it came to this process
-	service     session.Service
 	noCredit    bool
 	barred      bool
 	barStandsAt mono.Time // see barSettles

@@ -30,8 +30,9 @@ const (
 type flows struct {
 	// A frame that is received in an interval needs only these,
 	interval       interval
-	voiceAt        mono.Time // when it last sent voice
-	voiceTakenAt   mono.Time // and last took a first copy of voice
+	voiceAt        mono.Time   // when it last sent voice
+	voiceTakenAt   mono.Time   // and last took a first copy of voice
+	spoke          radio.Muted // the conversation of its last voice
 	unacknowledged unacknowledged
 	talk           talk
 	classifier     flow.Classifier
@@ -40,7 +41,7 @@ type flows struct {
 	recent   recent
 	listenAt mono.Time // when its call next sees to its beacons
 	marks    voiceMarks
-	spoke    radio.Muted // the conversation of its last voice
+	exempt   *exempt // nil until it is needed
 
 	// Any other packet that is received needs these,
 	sources      sources
@@ -55,7 +56,6 @@ type flows struct {
 	takenByPhones *count
 	saidMutedAt   mono.Time
 	ims           *imsCounts // nil until it is needed
-	exempt        *exempt    // the same
 	screens       *screens   // the same
 }
 

@@ -46,6 +46,7 @@ type phone struct {
 	cipher     radio.Cipher
 	flows      *flows   // nil until the session's first packet
 	relayed    *relayed // nil for a phone with its own SIM
+	troubles   *troubles
 
 	contact
 	streams replayGuards
@@ -65,7 +66,6 @@ type phone struct {
 	cell          session.Cell
 	sim           SIM
 	attachBackoff attachBackoff
-	troubles      *troubles
 	stay          stay
 	texts         *texts
 

@@ -51,8 +51,15 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 	case link == 3:
 		memory.PrefetchAll(p.flows.interval.flow)
 		p.flows.recent.prefetchNext()
+		if b.now >= p.flows.listenAt {
+			memory.PrefetchAll(&p.beacons)
+			memory.PrefetchAll(&p.arrivedAt)
+		}
 	case link == 4:
 		p.flows.recent.prefetchRoom()
+		if b.now >= p.flows.listenAt {
+			memory.PrefetchSlice(p.beacons)
+		}
 	}
 }
 

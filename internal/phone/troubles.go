@@ -222,8 +222,11 @@ func (p *phone) noteFarEndSilent(gateway session.CoreID) {
 
 // symptom returns what keeps a phone's call from being heard now, as far as it can tell.
 func (p *phone) symptom() session.Symptom {
+	if p.inInterval { // which rules out the others
+		return p.coreSymptom()
+	}
 	limited, sends := !p.inEmergency(), p.state == served || p.state == searching && p.speaksUnanswered()
-	switch a := p.monitor.known(p.node.Shard()); {
+	switch {
 	case limited && (p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data):
 		return session.SymptomBarred
 	case p.wallet.outOfCredit() && p.callNeedsCredit():
@@ -238,6 +241,12 @@ func (p *phone) symptom() session.Symptom {
 		return session.SymptomCoreSilent
 	case !sends || p.away != 0 || p.now < p.deafUntil:
 		return session.SymptomHandover
+	}
+	return p.coreSymptom()
+}
+
+func (p *phone) coreSymptom() session.Symptom {
+	switch a := p.monitor.known(p.node.Shard()); {
 	case a == nil || !a.listened(p.now):
 		return session.SymptomNone
 	case p.now.Sub(p.silentSince(a)) >= beaconPatience:
