@@ -110,4 +110,4 @@ func (s *Lanes) noteStall(now mono.Time, batch []udp.Datagram) {
 	s.readCoreAt = now
 }
 
-func sparesNone(int) bool { return false }
+func sparesNone(int, bool) bool { return false }

@@ -24,7 +24,7 @@ const (
 	carryEvery = 100 * time.Millisecond
 	// A frame that goes to a replica which has just died is not repeated. So senior calls have more, once the others are being refused.
 	carrySeniorsEvery = 40 * time.Millisecond
-	// A record of the downlink may turn out to be no frame. The next is then read after nextReadAfter.
+	// While a call is due a frame, one of its other records is read in nextReadAfter. Those never keep a frame out: it may be the only one of a pause.
 	nextReadAfter  = 15 * time.Millisecond
 	seniorPatience = 2
 	// UselessAfter is too long a wait for the packets of any call.
@@ -142,7 +142,7 @@ func (e *Edge) thinUplink(u *ue, teid n2.TEID) {
 }
 
 // sparesDownlink reports whether a stale packet for a phone is to be read. A few of a refused call's are, or its gateway would never be told.
-func (e *Edge) sparesDownlink(slot int) (spared bool) {
+func (e *Edge) sparesDownlink(slot int, isFrame bool) (spared bool) {
 	s := &e.shedding
 	if slot >= len(e.receivers) || e.receivers[slot] == nil {
 		return s.waited <= s.patience
@@ -154,9 +154,12 @@ func (e *Edge) sparesDownlink(slot int) (spared bool) {
 		e.shutDownlink(u, doorNote{until: e.now.Add(carryEvery), rank: refused})
 	case v.inCall:
 		r := e.rankOfDownlink(u)
-		lastAt := max(v.listened, v.sparedDown.Add(nextReadAfter-e.carriesEvery(r)))
+		lastAt := v.listened
+		if !isFrame {
+			lastAt = max(lastAt, v.sparedDown.Add(nextReadAfter-e.carriesEvery(r)))
+		}
 		if spared = e.spares(u, r, lastAt, s.waited, s.patience); !spared {
-			e.shutDownlink(u, doorNote{until: lastAt.Add(e.carriesEvery(r)), rank: r})
+			e.shutDownlink(u, doorNote{until: v.listened.Add(e.carriesEvery(r)), rank: r})
 		}
 	default:
 		spared = e.spares(u, junior, v.sparedDown, s.waited, s.patience)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/base/udp"
 	"baton/internal/edge"
@@ -53,6 +54,21 @@ var sheddingStories = []story{
 		hangUpYoung()
 		r.wait(second)
 		r.requireExactBills()
+	}},
+	{"the Acks of a call whose far end pauses keep none of its few frames out", func(r *rig) { // bug 4300
+		p := r.served(r.a1)
+		r.ping(p)
+		r.a.behindBy = 5 * patience
+		const frames = 60
+		for n := range frames * 8 {
+			if r.sendUp(p, true); n%8 == 0 {
+				r.sendDown(p, p.Address, true)
+			}
+			r.wait(19*ms + time.Duration(r.Rand.Uint64()%2000)*time.Microsecond)
+		}
+		r.a.behindBy = 0
+		r.wait(200 * ms)
+		r.require(len(p.down.heard) == p.down.sent, "%d frames of %d have arrived", len(p.down.heard), p.down.sent)
 	}},
 	{"it begins a call, and carries a little data", func(r *rig) { // bug 3380
 		p := r.served(r.a1)

@@ -17,8 +17,8 @@ type Beam struct {
 	free     []Index // of relayed phones that have been removed
 	reader   radio.Reader
 	expected expected
-	shed     *uint64             // see Shedding
-	spared   func(slot int) bool // likewise
+	shed     *uint64 // see Shedding
+	spared   Spared  // likewise
 
 	callsAskedTo mono.Time // see nextCallAsksAt
 }

@@ -26,7 +26,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 		if r.Kind == radio.KindClear {
 			b.settle()
 			b.clear(r.Node, r.Clear())
-		} else if p := b.receiver(r.Session); b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(p) {
+		} else if p := b.receiver(r.Session); b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(p, r) {
 			*b.shed++
 		} else if p != nil && (!known || !p.dropsCopy(r)) && p.sealed(r) {
 			heard = true
@@ -58,9 +58,12 @@ func (b *Beam) SetBacklog(d time.Duration) { b.backlog = d }
 // break. A replica may have no other phones, and is not deaf for hearing none at other times.
 func (b *Beam) LeftSteadily(since, until mono.Time) { b.monitor.noteLeaving(since, until) }
 
+// Spared reports whether a stale packet for the phone in a slot is to be read. isFrame says that it shows itself to be voice.
+type Spared func(slot int, isFrame bool) bool
+
 // Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.
 // It returns how many it has.
-func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64) {
+func (b *Beam) Shedding(spared Spared, call func()) (packets uint64) {
 	b.shed, b.spared = &packets, spared
 	call()
 	b.shed = nil
@@ -70,8 +73,8 @@ func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64
 // Sheds reports whether this is within Shedding.
 func (b *Beam) Sheds() bool { return b.shed != nil }
 
-func (b *Beam) mayShed(p *phone) bool {
-	return p == nil || !p.inEmergency() && !b.spared(int(p.index))
+func (b *Beam) mayShed(p *phone, r *radio.Reader) bool {
+	return p == nil || !p.inEmergency() && !b.spared(int(p.index), r.Serial() != 0)
 }
 
 // hears reports whether a phone's one radio can take something from that node now.

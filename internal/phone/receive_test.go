@@ -81,7 +81,7 @@ func TestStalePacketsAreFetchedAheadThoughSomeAreShed(t *testing.T) {
 	}
 	fetched, judged := map[int]bool{}, 0
 	b.Expect(stale, func(i Index, _ int) { fetched[int(i)] = true })
-	shed := b.Shedding(func(slot int) bool {
+	shed := b.Shedding(func(slot int, _ bool) bool {
 		judged++
 		if !fetched[slot] || slot+1 < phones && !fetched[slot+1] {
 			t.Errorf("the packet for phone %d is judged before it and the next have been fetched", slot)

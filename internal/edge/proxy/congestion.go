@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 // All messages for one edge share a queue, and those of a handover have seconds at most to get through it. So what can wait joins it
@@ -82,7 +83,7 @@ func (p *Proxy) MoveWithoutCall(id UE) {
 func (p *Proxy) SetHaste(haste int) { p.inbox.haste = haste }
 
 // ReceiveStale is Receive for a datagram whose packets are to be dropped unread, unless their UE's Slot is spared. It returns how many those were.
-func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram, spared func(slot int) bool) uint64 {
+func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram, spared phone.Spared) uint64 {
 	return p.beam.Shedding(spared, func() { p.Receive(now, d) })
 }
 
