@@ -111,6 +111,7 @@ This was written before pilot 6. One machine can rob whole processes, and shows 
 | run | question | machines |
 |---|---|---|
 | `standard-pilot`, before the work on late edges | Do the scripts and level 7 run on separate machines at all, and what does the pilot cost there? | 3 pods and a spare, of 8 processors; 15 for nodes, of 3 |
+| Two pods of the pilot, with the lab's threads placed in four ways, in turn | Pilot 6's edges were queued for as long as they ran, on hosts that were a third idle, as were the sound pods' that dropped calls in peak 3. Do the lab's four real-time threads on each pod cause that? One machine has neither those, nor the network's tunnel. | 2 of 8 processors, and 6 of 4 |
 | `standard-pilot`, after it | Has that work broken anything that only separate machines show? | The same |
 | `standard-peak`, once, in the layout of peak 4 | Does every promise hold? Is the idle moves' tail gone (3260)? Why do pods that keep their own time drop calls? | 64 of 8 processors, 71 of 4, and 120 of 3 |
 
