@@ -26,6 +26,10 @@ func (e *Edge) incoming(event *proxy.Event) {
 	case *requestNote:
 		e.proxy.KeepWayBack(e.now, event.UE, e.now.Add(note.coveredFor))
 		u := e.adopt(event, note.context)
+		if note.needsPlace && e.defersArrival(u, note.coveredFor) {
+			e.refuseArrival(u, n2.FailureInTarget)
+			return
+		}
 		if note.needsPlace {
 			e.promisePlace(u)
 		}

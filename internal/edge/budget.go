@@ -49,6 +49,8 @@ const (
 	surgeTakes = 2 * time.Second
 	// Once a shortage beside senior calls has lasted swampedFor measures, the calls may grow only by growthPercent while it is proved.
 	growthPercent = 20
+	// A handover is not put off within lastTryTakes of its window's end. The gNB has yet to ask again, and the UE to leave.
+	lastTryTakes = 2 * time.Second
 	// While they send under one part in outnumberedBy of the uplink, to drop theirs would cure nothing. They then wait twice as long again, and none is ended.
 	outnumberedBy = 4
 	framesPerS    = 50
@@ -268,6 +270,21 @@ func (e *Edge) admitsCall(u *ue, far session.Address) bool {
 		return false
 	}
 	return true
+}
+
+// CallsRefused counts each try of a call that has had no place.
+func (s *Lanes) CallsRefused() (count uint64) {
+	count = s.front.counters[CallsRefused]
+	for _, l := range s.lanes {
+		count += l.counters[CallsRefused]
+	}
+	return count
+}
+
+// defersArrival reports whether a call is to stay with its source for now, which covers it for some time yet.
+// A ceiling may be only a stall's, and a call that moved without a place would drop.
+func (e *Edge) defersArrival(u *ue, coveredFor time.Duration) bool {
+	return e.budget.calls == 0 && e.hasNoPlace(u) && coveredFor > lastTryTakes
 }
 
 // promisePlace is admitsCall for a call that another edge wants to hand over. That edge stops the downlink of one that is refused,

@@ -10,6 +10,8 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/radio"
 	"baton/internal/verify/nr"
 )
@@ -127,6 +129,37 @@ var sheddingStories = []story{
 		hangUp()
 		hangUpYoung()
 		hangUpLate()
+	}},
+	{"a target that has stalled leaves a call with its source, until that is about to set", func(r *rig) { // bug 4440
+		for _, window := range []time.Duration{20 * second, 6 * second} {
+			r.a.callTakes = 1
+			_, hangUp := r.callers(2)
+			coming := r.provisioned(1, admin.Subscriber{})[0]
+			coming.Patch = session.Cell(window / second)
+			coming.SwitchOn(r.b1.GNB)
+			r.announce(r.b, r.a, coming.Patch, 0, window)
+			r.wait(second)
+			hangUpComing := r.call(coming)
+			r.wait(2500 * ms)
+			_, hangUpYoung := r.callers(2)
+			r.a.callTakes = 30
+			r.fallBehind(500 * ms)
+			r.require(r.b1.HandOver(coming.UE, r.a1.GNB, nr.Completes), "the UE cannot be handed over")
+			r.fallBehind(100 * ms)
+			r.wait(second)
+			if window < 10*second {
+				r.require(coming.Handovers == 1, "it has not left a core that sets in a second")
+			} else {
+				r.require(coming.Handovers == 0, "it has moved to an edge that had no place for its call")
+				r.handOver(coming, r.a1)
+				r.requireFrames([]*phone{coming}, 98, 102)
+				r.require(r.a.count(edge.CallsRefused) == 0, "%d calls have been refused", r.a.count(edge.CallsRefused))
+			}
+			hangUp()
+			hangUpYoung()
+			hangUpComing()
+			r.wait(5 * second)
+		}
 	}},
 	{"a full target is sent nothing of a call that is handed to it", func(r *rig) { // bug 3382
 		hangUp := r.fill(r.b, r.b1)

@@ -47,6 +47,7 @@ type loop struct {
 	n3      *udp.Outbox
 	courier *udp.Courier
 	stalls  flight.Loop
+	dropped flight.Sampler
 
 	fromCore, fromGNBs intake
 	n3Queues           n3Queues
@@ -148,6 +149,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.crew.urgent = now.Sub(l.lateAt) < urgentFor
 	l.noteFirstFrames(now)
 	l.keepNames(now)
+	l.dropped.Sample(l.Flight, now, l.drops)
 	l.Health.movesCalls.Store(l.edge.MovesCalls(now))
 }
 

@@ -208,7 +208,7 @@ var harmOfDrops = map[string]harm{
 	"dropped_second_leg": secondLeg, "mesh_frames_shed": secondLeg,
 	"dropped_late": ownLeg, "dropped_no_lease": ownLeg, "mesh_frames_throttled": ownLeg, "packets_held_unheard": ownLeg,
 	"udp_receive_overflows": ownLeg, "datagrams_swamped": ownLeg, "udp_datagrams_refused": ownLeg,
-	"dropped_established_call": wholeCall,
+	"dropped_established_call": wholeCall, "dropped_refused_call": wholeCall,
 }
 
 func (ev *evidence) harmOf(f *finding) harm {
