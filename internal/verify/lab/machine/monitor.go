@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -105,7 +106,8 @@ func tick(ctx context.Context, processor int) (stalls []Stall, err error) {
 	}
 	pause := unix.NsecToTimespec(int64(tickEvery))
 	for last := mono.Now(); ctx.Err() == nil; {
-		_ = unix.Nanosleep(&pause, nil) // one that a signal ends is only an early tick
+		// Go's own monitor follows each ordinary system call by polling every 20 µs, here at a real-time priority. A signal only makes a tick early.
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&pause)), 0, 0)
 		due := last.Add(tickEvery)
 		if last = mono.Now(); last.Sub(due) > StallOver {
 			stalls = append(stalls, Stall{Of: Processor, From: due, Until: last})
