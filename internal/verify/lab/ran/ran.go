@@ -14,6 +14,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -34,6 +36,8 @@ const (
 	waitingMessages = 4096
 	// messagesPerTurn bounds how long signalling keeps the loop from packets.
 	messagesPerTurn = 128
+	// n3Bytes keeps the edges' notes, among their packets, for a crowd that is many seconds behind.
+	n3Bytes = 256 << 20
 )
 
 // Observer is told what UEs and gNBs see. Its Packet is called when a UE has one. It may not call the RAN.
@@ -114,6 +118,8 @@ type packetStamp struct {
 // New returns a RAN with no UEs. Its gNBs keep dialling their edges until ctx ends.
 func New(ctx context.Context, cfg Config, observer Observer) *RAN {
 	cfg.N3.SendLate() // or a gNB that is paused would lose its answers to Echo Requests
+	// Only root may have so much. The run fails if a note is lost.
+	_ = unix.SetsockoptInt(cfg.N3.Sockets()[0], unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, n3Bytes)
 	t := cfg.Topology
 	r := &RAN{
 		Config: cfg, observer: observer, inbox: make(chan message, waitingMessages),
