@@ -98,6 +98,39 @@ func TestSegmentsThatOnlySeemLostAreNotTakenForAPolicer(t *testing.T) {
 	}
 }
 
+// Bug 4341. A busy host also loses the odd datagram.
+func TestOneLostDatagramDoesNotMakeLateAcksAPolicer(t *testing.T) {
+	n, a, b := edgePair(t)
+	link := n.link(a.id.Core(), b.id.Core())
+	link.bitsPerS, link.queue = 200e6, 100*ms
+	urgentRate(n, a, b)
+	n.drop = func(from, to session.NodeID) (drops bool) {
+		if drops = from == a.id && to == b.id; drops {
+			n.drop = nil
+		}
+		return drops
+	}
+	pacer, acks := &a.peer(b.id).streams.pacer, &b.peer(a.id).streams.in[Urgent]
+	least := pacer.window
+	n.every(ms, func() { least = min(least, pacer.window) })
+	b.onMessage = func(session.NodeID, []byte) { acks.unacked = 0 }
+	if n.run(time.Second); least < urgentWindow {
+		t.Errorf("its window has fallen to %d", least)
+	}
+}
+
+// Bug 4341. The window took over 10 s to grow back, and a storm's UEs were stranded.
+func TestEdgesPassAStormsMessagesSoonAfterAPolicerHasGone(t *testing.T) {
+	n, a, b := edgePair(t)
+	link := n.link(a.id.Core(), b.id.Core())
+	link.bitsPerS, link.queue, link.policer = 200e6, 100*ms, &bucket{burst: 10_000, perSecond: 200_000}
+	urgentRate(n, a, b)
+	link.policer = nil
+	if rate := urgentRate(n, a, b); rate < 7 {
+		t.Errorf("from 2 to 4 s later they pass %.1f MB/s", rate)
+	}
+}
+
 // Fault 2952.
 func TestFramesBetweenEdgesTakeADirectLinkThatIsOnProbation(t *testing.T) {
 	n, a, b := edgePair(t)

@@ -198,7 +198,8 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	s, next := p.streams, mono.Never
 	if p.table.messageRoute(now) != nil {
 		s.rush(s.out[Urgent].bytes)
-		s.urgentFloor = p.table.throttle.urgentWindow()
+		s.urgentFloor, s.urgentInFlight = p.table.throttle.urgentWindow(), s.out[Urgent].inFlight
+		s.routeLoses = p.table.primary.loses()
 		s.window = min(s.window, p.table.throttle.bulkWindow(now, s.floor))
 		s.refill(now, p.table.primary.roundTrip)
 		for lane := range lanes {

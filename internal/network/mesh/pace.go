@@ -72,6 +72,8 @@ type pacer struct {
 	cuts      int           // of the least window, with no relief between
 
 	random, crowded losses // without and with a faint queue
+	routeLoses      bool   // by its reports, which count every datagram
+	urgentInFlight  int    // bytes, which may be far more than the window
 
 	spare spare
 }
@@ -137,7 +139,10 @@ func (p *pacer) overrun() bool {
 }
 
 // policed reports whether too much is lost with no queue for any link's own loss, as behind a policer.
-func (p *pacer) policed() bool { return p.random.all >= lossSample/4 && 4*p.random.lost > p.random.all }
+// The route's reports must bear that out, since segments also seem lost by the hundred when they are overtaken or their acks are late.
+func (p *pacer) policed() bool {
+	return p.routeLoses && p.random.all >= lossSample/4 && 4*p.random.lost > p.random.all
+}
 
 // timeBulk takes a round trip of Bulk's own. Where routers let marked datagrams pass its queue, the route's reports do not show that queue.
 func (p *pacer) timeBulk(now mono.Time, roundTrip time.Duration) {
@@ -196,7 +201,7 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 		if p.queued > target*2/3 {
 			gain = 0
 		}
-		few := min(float64(p.window)/minWindow, 1) // with so few segments, their loss takes many rounds to show
+		few := min(float64(max(p.window, p.urgentInFlight))/minWindow, 1) // with so few segments, their loss takes many rounds to show
 		rounds := float64(min(step, round)) / float64(round) * few * few
 		p.window, p.cuts = min(p.window+int(math.Ceil((gain*float64(p.window)+maxSegment/2*few)*rounds)), maxWindow), 0
 	}
