@@ -250,9 +250,9 @@ func (l *loop) readCore(part []udp.Datagram) mono.Time {
 	if len(part) == 0 {
 		l.edge.ReadUpTo(l.turnedAt, nil)
 	}
-	for in, began := &l.fromCore, now; len(part) > 0; {
+	for in, v := &l.fromCore, (visit{began: now}); len(part) > 0; {
 		in.age(now, part)
-		until := began.Add(l.pressure.visitFor(now, part))
+		until := v.until(&l.pressure, now, part)
 		l.waited = max(l.waited, part[0].Waited)
 		l.edge.FromCore(now, part, l.pressure.patience(now))
 		l.edge.ReadUpTo(now, part)
@@ -276,7 +276,7 @@ func (l *loop) readPriority() (now mono.Time) {
 }
 
 func (l *loop) readN3(now mono.Time) mono.Time {
-	for in, began, more := &l.fromGNBs, now, true; more; {
+	for in, v, more := &l.fromGNBs, (visit{began: now}), true; more; {
 		if len(in.unread) == 0 && !l.ownsN3() {
 			break
 		}
@@ -290,10 +290,11 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 			l.figures.late++
 			l.waited = max(l.waited, part[i].Waited)
 		}
+		until := v.until(&l.pressure, now, part)
 		l.catchUpOnN3(now)
 		l.edge.FromGNBs(now, part, l.pressure.patience(now))
 		now = mono.Now()
-		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now.Sub(began) < l.pressure.visitFor(now, part)
+		more = len(in.unread) > 0 && l.lastTurn || l.n3Waits() && now < until
 	}
 	return now
 }
