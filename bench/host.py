@@ -12,6 +12,7 @@ It exits as the lab does, or with 3 if a limit ended the run.
 import argparse
 import gzip
 import io
+import json
 import os
 import re
 import shutil
@@ -70,8 +71,8 @@ def regroup(a: argparse.Namespace, names: list[str], said: str) -> list[str]:
     return pods + others
 
 
-def troubled_events(events: Path) -> bytes:
-    """The rows of the 200 phones that had the longest silences and waits, if those were over 100 ms."""
+def troubled_events(events: Path, named: set[str]) -> bytes:
+    """The rows of the phones with those IMSIs, and of the 200 that had the longest silences and waits, if those were over 100 ms."""
     worst: dict[str, int] = {}
     for row in gzip.open(events, "rt"):
         kind, *cells = row.split("\t")
@@ -79,7 +80,24 @@ def troubled_events(events: Path) -> bytes:
             longest = max(map(int, cells[3:]), default=0) if kind == "heard" else int(cells[0]) - int(cells[-1])
             worst[cells[1]] = max(worst.get(cells[1], 0), longest)
     phones = {p for p in sorted(worst, key=worst.__getitem__)[-200:] if worst[p] > 100 * MS}
+    imsis = (row.split("\t")[0] for row in gzip.open(events.with_name("phones.tsv.gz"), "rt") if row[0] != "#")
+    phones |= {str(phone) for phone, imsi in enumerate(imsis) if imsi in named}
     return "".join(row for row in gzip.open(events, "rt") if row[0] == "#" or row.split("\t")[2].strip() in phones).encode()
+
+
+def by_host(work: Path) -> bytes:
+    """A line for each other host, with its stolen time and its phones' troubles, and then its examples of broken promises."""
+    lines = ["host\tstolen\tbusy\tcalls\tdropped\tstranded\tunbilled\toverbilled\tbroken"]
+    for path in sorted(work.glob("history/hosts/*.json"), key=lambda p: int(p.stem)):
+        s = json.loads(path.read_text())
+        if not (machine := s["run"].get("machine")):
+            continue
+        counts = [sum(g[part][key] for g in s["groups"]) for part, key in (("calls", "count"), ("calls", "dropped"), ("handovers", "stranded"))]
+        broken = " ".join(f"{name}:{p['violations']}" for name, p in s["promises"].items() if p["violations"])
+        load, usage = machine["mean"], s["usage"]
+        cells = [machine["name"], f"{load['stolen']:.2f}", f"{load['busy']:.2f}", *counts, usage["unmetered_bytes"], usage["undelivered_bytes"], broken]
+        lines += ["\t".join(map(str, cells)), *(f"# {example}" for p in s["promises"].values() for example in p.get("examples") or [])]
+    return "\n".join([*lines, ""]).encode()
 
 
 def findings(work: Path, first: bool) -> Iterator[tuple[str, bytes]]:
@@ -89,11 +107,15 @@ def findings(work: Path, first: bool) -> Iterator[tuple[str, bytes]]:
         return ((str(p.relative_to(work)), p.read_bytes()) for pattern in patterns for p in sorted(work.glob(pattern)))
 
     own_timesheet = "history/timesheets/" + ("000.json" if first else "*.json")  # the first has the others' too
-    yield from files("history/run.json", own_timesheet, *["report.json", "flight.tsv"] * first)
+    yield from [("hosts.tsv", by_host(work))] * first
+    yield from files("history/run.json", *["report.json"] * first, own_timesheet)
     yield from ((name, text[-20_000:]) for name, text in files("logs/*.log"))
+    reports = [json.loads(text) for _, text in files("report.json")]
+    named = set(re.findall(r"\d{15}", json.dumps([(r["promises"], r.get("stranded")) for r in reports])))
     for totals in work.glob("history/crowd-*/totals.json"):  # only a record that is whole has one
-        yield f"history/{totals.parent.name}/troubled.tsv", troubled_events(totals.with_name("events.tsv.gz"))
-    yield from files("history/crowd-*/totals.json", "profiles/*.cpu.pprof", "history/flight.json", "history/crowd-*/*.gz", "history/*.gz", "history/bills/*")
+        yield f"history/{totals.parent.name}/troubled.tsv", troubled_events(totals.with_name("events.tsv.gz"), named)
+    yield from files("history/crowd-*/phones.tsv.gz", "history/flight.json", *["flight.tsv"] * first, "history/crowd-*/totals.json", "profiles/*.cpu.pprof")
+    yield from files("history/crowd-*/events.tsv.gz", "history/*.gz", "history/bills/*")
 
 
 def keep(work: Path, archive: Path, room: int, first: bool) -> None:
@@ -138,7 +160,6 @@ def main() -> int:
         names = regrouped
 
     work = Path(a.work)
-    keep(work, a.results / "run.tar.gz", 1000 * a.keep_kb, first)
     if first:
         digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} hosts\n"
         for needs, command in (("report.json", [sys.executable, Path(__file__).with_name("digest.py"), "--read"]), ("history/timesheets", [roofline, "-where"])):
@@ -146,6 +167,7 @@ def main() -> int:
                 digest += subprocess.run([*command, work], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
         (a.results / "digest.txt").write_text(digest)
         print(digest, end="")
+    keep(work, a.results / "run.tar.gz", 1000 * a.keep_kb, first)
     shutil.rmtree(work, ignore_errors=True)
     return status
 
