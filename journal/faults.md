@@ -839,7 +839,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1226 | [A bar that had been lifted dismissed a roamer](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` |
 | 792 | [A starved gNB's lost frames were billed](evidence-of-loss.md#packets-that-the-gnb-refuses) | That part is fixed | `TestPacketsThatAGNBRefusesAreNotBilled` |
-| 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor80msAtMost` |
+| 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledForARoundOrTwo` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | A stated limit | `TestAUEPaysForWhatItsGNBTookAndNoMore` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | A stated limit | `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` |
 | 1851 | An edge stalled for a second, woke with its replica dead, and died 150 ms later. What it had delivered 300 ms before the stall went unbilled, and `TestGNBSeeds` failed on seed 36. No edge can report while it is stalled. | The limit and the checker now count running time | `TestGNBSeeds` |
@@ -1105,7 +1105,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3184 | A stalled gateway numbered its backlog with no gap, so the downlink's drop was in no history | [Fixed](what-a-witness-of-a-drop-knows.md) | The same |
 | 3185 | An edge that lost its memory, and was back within 400 ms, left its dropped calls out of their histories | [Fixed](what-a-witness-of-a-drop-knows.md): it says that it has begun afresh | The same |
 | 3186 | A leader that was cut off delivered its word of an edge's stop late, and the drops were dated late | [Fixed](what-a-witness-of-a-drop-knows.md): the edge's own phones report a short stop | The same |
-| 3187 | [A UE lost its session if its target was lost just after the commit](bug-3187-a-target-lost-just-after-its-commit.md) | **Open** for a death as a conditional handover ends | `TestAUEKeepsItsSessionThoughItsTargetLosesItsMemoryJustAfterItsMove` |
+| 3187 | [A UE lost its session if its target was lost just after the commit](bug-3187-a-target-lost-just-after-its-commit.md) | Fixed | `TestAUEKeepsItsSessionThoughItsTargetDiesAsAConditionalHandoverEnds` |
 | 3189 | The first form of the fix of 2872 listed a restart between two calls as a drop, by a checkpoint of the first | Fixed: a call's end is checkpointed | `TestARestartBetweenTwoCallsOfTwoUEsIsNoDrop` |
 | 3190 | `TestAHistoryHasTheDataThatWasLost` failed once a handover's timing had shifted. It asked for a packet that the simulated UE had dropped between two gNBs. | The test was wrong: no edge ever had that packet | The same |
 | 3191 | A drop was blamed on the gNB, though its UE had spoken to a dead target and come back | Fixed: a silence in a handover that is given up is the handover's | `TestHistoriesHaveJustTheDropsOfStruckHandovers`, with `-takes 12` |
@@ -1142,7 +1142,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 3420 | [A UE was not probed while its gNB asked for another handover](second-reading-of-the-last-changes.md#the-probes) | Fixed | `TestAUEIsProbedWhileItsGNBAsksForAnotherHandover` |
 | 3421 | [One lost command left a UE too far behind its NAS COUNT to open any message](second-reading-of-the-last-changes.md#the-probes) | Fixed: each target repeats it until the UE answers | `TestAUEOpensAMessageThoughOneWasLostAmongManyHandovers` |
 | 3422 | A request to end a drain that also said `last` would have begun one at a replica of 0.7.0, and ended it at the others | Fixed: the API drops `last` below level 6 | `TestNoDrainIsTheLastBelowLevel6` |
-| 3260 | [A home that is 5 s behind answers moves that have been given up, and their retries keep it behind](slow-machines.md#a-home-that-has-no-sounder-follower-3260) | **Open** | None |
+| 3260 | [A slow home was given more work than a quick one](bug-3260-a-slow-home-was-given-more-work.md) | Fixed | `TestASlowHomeIsGivenNoMoreWorkThanAQuickOne` |
 | 3423 | [A piece that a member had sent into a cut was billed on its word](second-reading-of-the-last-changes.md#a-deposed-members-word) | Fixed: only a member that has stalled gives that word | `TestAPieceThatAMemberSentIntoACutIsNotBilled` |
 | 3424 | [The outside check excused too many unbilled bytes, and passed refused sales and held credit](second-reading-of-the-last-changes.md#the-judge-of-credit) | Fixed | `test/outside/judge.py --spoil` |
 | 3140 | [A successor's welcome waited behind its backlog, so its UEs' last states came too late](a-quick-takeover.md#a-welcome-behind-the-backlog-3140) | Fixed: a welcome has priority | `TestANodeThatStartsBehindHasItsKeysWithinARoundTrip` |
@@ -1174,7 +1174,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4017 | [The restart after a full /dev/shm lost usage](bug-4017-a-restart-after-a-full-shm.md) | Fixed | `TestAnEdgeThatHasOutgrownItsSharedMemorySavesItsCountsAsItRestarts` |
 | 4018 | [A record opened up to 7 s after its bytes](bug-4018-a-record-opened-after-its-bytes.md) | Fixed | `TestARecordOpensBeforeTheBytesOfACountThatHasOvertakenItsReading`, `TestNoRecordOpensBeforeItsSession` |
 | 4019 | [Histories invented losses and drops, with no fault](bug-4019-histories-invent-losses-and-drops.md) | Fixed | `TestAChangeOfAccountIsNoLoss`, `TestACallOnHoldIsNoDrop`, `TestACallThatNeedsNoCreditDoesNotDropWithTheBalance` |
-| 4020 | [A rescued UE that had a top-up overdrew](bug-4020-a-rescued-ue-overdrew.md) | Fixed, but for a reading that is over 15 s late (known issues) | `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice` |
+| 4020 | [A rescued UE that had a top-up overdrew](bug-4020-a-rescued-ue-overdrew.md) | Fixed | `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice`, `TestARescuerIsNotTakenToKnowWhatOnlyItsCoreHasRepeated` |
 | 4021 | [A repeated Error Indication doubled a forwarded packet](bug-4001-forwarded-packets-reached-a-stranger.md) | Fixed | `TestARepeatedErrorIndicationDoublesNoForwardedPacket` |
 | 4022 | [An SMS came twice because the edge dropped its answer](bug-4022-an-sms-whose-answer-was-dropped.md) | Fixed | `TestAnSMSWhoseAnswerCrossesSomethingComesOnce`, `TestAnEdgeThatIsStoppingSendsNoSMS` |
 | 4023 | ["All is well" while UEs had no service](bug-4023-all-is-well-while-ues-are-unserved.md) | Fixed, but for the console's tile of drops | `TestStatusNamesALostGNBAndAnEdgeThatHasForgottenItsUEs` |
@@ -1213,12 +1213,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4102 | [Unproven packets were billed if their gNB left the file during a restart](bug-3144-doubts-that-were-billed.md) | Fixed | `TestWhatAGNBHadYetToProveIsNotBilledIfItLeavesTheFileDuringARestart` |
 | 4103 | [Packets that came back while no edge read N3 were billed](bug-3144-doubts-that-were-billed.md) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 4104 | [A full queue on N3 passed for a limit on Echo, and its loss was billed](bug-4104-a-full-queue-passed-for-a-limit.md) | Fixed | `TestLossInAFullQueueOnN3IsNotTakenForALimitOnEcho` |
-| 4105 | [A forwarded buffer that a takeover loses stays billed](packets-that-are-handed-back.md#a-buffer-that-is-lost-stays-billed-4105-open) | Open | `TestAForwardedBufferThatATakeoverLosesIsNotBilled` |
+| 4105 | [A forwarded buffer that a takeover loses stays billed](packets-that-are-handed-back.md#a-buffer-that-is-lost-stays-billed-4105-open) | **Open**, narrowed | `TestAForwardedBufferThatATakeoverLosesIsNotBilled`, `TestAUEHasAsManyBytesFreeAsATakeoverHasLostOfItsBuffer` |
 | 4106 | [A phone did not pay for packets that came back to a target which had forgotten it](packets-that-are-handed-back.md#a-sender-that-the-target-has-forgotten-4106) | Fixed; never released | `TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled` |
 | 4107 | [Expired packets were billed if their member was deposed just then](bug-4003-old-packets-left-after-a-rescue.md) | Fixed; never released | `TestAPacketThatHasExpiredIsNotBilledThoughItsMemberIsLost` |
 | 4108 | [An idle UE crashed its edge](bug-4108-an-idle-ue-crashed-its-edge.md) | Fixed; never released | `TestAPhoneThatHasCarriedNoPacketMayKeepToOneReplica` |
 | 4109 | [A buffer that was still crossing was dropped and billed](packets-that-are-handed-back.md#a-buffer-that-was-still-crossing-4109) | Fixed | `TestABufferThatIsStillCrossingReachesItsUE` |
-| 4110 | [An edge that woke sent what had waited in its socket to rescued UEs](bug-4003-old-packets-left-after-a-rescue.md) | Fixed | `TestAnEdgeThatHasStalledForASecondDropsTheDownlinkThatHasWaited` |
+| 4110 | [An edge that woke sent what had waited in its socket to rescued UEs](bug-4003-old-packets-left-after-a-rescue.md) | Fixed | `TestAnEdgeThatHasStalledForTooLongForACallDropsTheDownlinkThatHasWaited` |
 | 4111 | [A socket dropped billed packets after a pause](bug-4003-old-packets-left-after-a-rescue.md#a-socket-dropped-billed-packets-without-a-word-4111) | Fixed | `TestACourierTellsOfTheLabelledDatagramsThatItsSocketHasHeldTooLong` |
 | 4112 | [The tape of N3 and the associations' tags garbled each other](bug-4005-answers-died-with-their-turn.md#runs) | Fixed; never released | `TestASuccessorOverhearsAllEvidenceThatAnotherMemberHasRead` |
 | 4113 | [A forwarded packet that N3 repeats is heard twice](second-reading-of-the-bills-in-doubt.md) | Open | `TestAForwardedPacketThatN3RepeatsIsHeardOnce` |
@@ -1250,10 +1250,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4193 | [A delivered text was reported as expired after a cut](bug-4193-a-delivered-text-expired-in-a-cut.md) | Fixed, but for an election during the cut once the phone has left that core | `TestATextWhoseAnswerIsInACutOffCoreIsNotReportedAsExpired` |
 | 4194 | [Waiting texts made a move of subscribers stall both homes](bug-4194-waiting-texts-stalled-a-move.md) | Fixed | `TestAParcelIsBoundedByItsTextsToo` |
 | 4195 | [A deleted subscriber's address was reused within seconds](bug-4195-a-deleted-subscribers-address-was-reused.md) | Fixed | `TestADeletedSubscribersAddressIsNotReusedWhenItsIMSIIs` |
-| 4196 | [A lost IMS packet has as much data rated as the IMS's](bug-4196-lost-ims-packets-move-data-into-their-group.md) | **Open** | `TestKnownALostIMSPacketMovesNoDataIntoItsGroup` |
-| 4197 | [A gateway's count passed for a rescuer's packets](bug-4020-a-rescued-ue-overdrew.md#a-gateways-count-passed-for-the-rescuers-packets-4197) | Fixed for uplink to gateways | `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit` |
+| 4196 | [A lost IMS packet has as much data rated as the IMS's](bug-4196-lost-ims-packets-move-data-into-their-group.md) | **Open** between phones and on N3 | `TestKnownALostIMSPacketMovesNoDataIntoItsGroup`, `TestAnIMSPacketThatIsLostBeforeItsGatewayMovesNoDataIntoItsGroup` |
+| 4197 | [A gateway's count passed for a rescuer's packets](bug-4020-a-rescued-ue-overdrew.md#a-gateways-count-passed-for-the-rescuers-packets-4197) | Fixed | `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit`, `TestWhatARescuedUESendsToAPhoneInVainIsNotSpent` |
 | 4198 | [A UE that was rescued twice spent a new balance twice](bug-4198-a-second-rescue-spent-a-new-balance-twice.md) | Fixed | `TestANewBalanceIsHeldAtASecondRescueWhileTheFirstIsUnsettled` |
-| 4199 | [A delivered text is `expired` if its edge is cut off](bug-4193-a-delivered-text-expired-in-a-cut.md) | **Open** | `TestKnownADeliveredSMSDoesNotExpireBehindACutOffEdge` |
+| 4199 | [A delivered text is `expired` if its edge is cut off](bug-4199-a-delivered-text-expired-behind-an-edge.md) | Fixed | `TestADeliveredSMSDoesNotExpireBehindACutOffEdge` |
 | 4220 | [An emergency request waited for a conditional handover](bug-4220-an-emergency-request-waited-for-a-conditional-handover.md) | Fixed | `TestAnEmergencyRequestDoesNotWaitForAConditionalHandover` |
 | 4221 | [An early Handover Required got only an Error Indication](bug-4221-handover-required-at-a-target.md) | Fixed | `TestHandoverRequiredBeforeHandoverNotifyFailsAsAHandover` |
 | 4222 | [A prepaid UE that sent to many phones took its edge's time](bug-4090-many-senders-silenced-an-edge.md) | Fixed | `TestAPrepaidUEThatSendsToManyPhonesHasARationOfCheckpoints` |
@@ -1271,7 +1271,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4255 | [`notify` ignored a long `Retry-After`, or a date](bug-4255-a-long-retry-after-was-ignored.md) | Fixed | `TestALongRetryAfterOutlastsItsRound` |
 | 4256 | [freeDiameter refused a node's certificate](bug-4256-no-origin-host-in-a-nodes-certificate.md) | Fixed | `TestANodesCertificateHasItsNameInDiameter` |
 | 4257 | [Segments reached Kannel garbled](bug-4257-segments-reached-kannel-garbled.md) | **Open** for segments that come apart | `TestAClientGetsSegmentsInCodingsThatItCanJoin` |
-| 4258 | [A home's outage doubled Kannel's waiting texts](bug-4258-an-outage-doubled-kannels-texts.md) | **Open** for the one request that is under way | `TestASubmitBehindAStuckRequestIsRefusedForNow` |
+| 4258 | [A home's outage doubled Kannel's waiting texts](bug-4258-an-outage-doubled-kannels-texts.md) | **Open** for a client that closes its connection | `TestASubmitBehindAStuckRequestIsRefusedForNow`, `TestARepeatOfAStuckSubmitTakesItsPlace` |
 | 4259 | [A restore could choose IMS ranges that held the gNBs](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | Fixed; never released | `TestChosenRangesHoldNoGNB` |
 | 4260 | [The end of an inbox's page gave a long text two codings](bug-4257-segments-reached-kannel-garbled.md#a-pages-end-4260) | Fixed | `TestAPagesEndCutsNoLongText` |
 | 4261 | [A second restore cannot choose IMS ranges](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | **Open** | None |
@@ -1287,3 +1287,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4285 | [One loss was listed two to four times](bug-4285-a-loss-is-listed-twice.md) | Fixed | `TestALossThatIsReportedTwiceHasOneLine` |
 | 4286 | [An uplink loss names the wrong packets or time](bug-4286-a-loss-names-the-wrong-packets.md) | **Open**; no fix tried | `TestAFewLostFramesAreNoLossOfLaterData` |
 | 4267 | [The lab failed a core for its last packet's time in an edge](bug-4267-a-leases-last-packet-in-an-edge.md) | Fixed in the checker | None |
+| 4400 | [A stall of under 800 ms sent old packets after a rescue](bug-4400-a-shorter-stall-sent-old-packets.md) | Fixed | `TestAnEdgeThatHasStalledForTooLongForACallDropsTheDownlinkThatHasWaited` |
+| 4401 | [Lanes took proven rounds off the bill](bug-4401-lanes-wrote-off-proven-rounds.md) | Fixed | `TestRoundsThatAreProvenBetweenTwoLostRequestsStayBilled` |
+| 4440 | [A target's stall dropped the calls that were arriving](bug-4440-a-stall-refused-arriving-calls.md) | Fixed | `TestShedding` |
