@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -9,10 +10,11 @@ import (
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // To look at a packet's UE costs a third as much as to carry it. So a lane notes at its door which of a call's next packets it
-// would drop, in tables that fit a processor's cache. The front drops those between steps, and copies nothing of them.
+// would drop, in tables that fit a processor's cache. It drops those as each step begins.
 // A note only repeats what shedding.go or budget.go would decide, so any may be forgotten.
 const (
 	// A UE cannot be told that its call has no place, and goes on sending. One frame in refusedOpensEvery goes in, and renews the refusal.
@@ -60,13 +62,32 @@ func (e *Edge) setPeer(u *ue, far session.Address) {
 	}
 }
 
-// stopsUplink reports whether a datagram for a tunnel has been dropped at the door.
-func (l *lane) stopsUplink(now mono.Time, d *udp.Datagram, patience time.Duration) bool {
+// passDoor returns what it lets through of a step's datagrams, which it changes.
+func (l *lane) passDoor(now mono.Time, fromCore, fromGNBs []udp.Datagram) (_, _ []udp.Datagram) {
 	if now >= l.door.shutUntil {
-		return false
+		return fromCore, fromGNBs
 	}
+	for i := range fromCore {
+		if d := &fromCore[i]; l.isLate(d.Waited, l.patience) && l.reader.Reset(d.Data) {
+			kept := d.Data[:len(l.reader.Head())]
+			for r := &l.reader; r.Next(); {
+				if r.Kind != radio.KindPacket || !l.stopsDownlink(now, r.Session, d.Waited) {
+					kept = append(kept, r.Bytes()...)
+				}
+			}
+			if d.Data = kept; len(kept) == len(l.reader.Head()) {
+				d.Data = nil
+			}
+		}
+	}
+	return slices.DeleteFunc(fromCore, func(d udp.Datagram) bool { return d.Data == nil }),
+		slices.DeleteFunc(fromGNBs, func(d udp.Datagram) bool { return l.stopsUplink(now, &d) })
+}
+
+// stopsUplink reports whether a datagram for a tunnel has been dropped at the door.
+func (l *lane) stopsUplink(now mono.Time, d *udp.Datagram) bool {
 	note := l.door.tunnels.Get(n2.TEID(gtpu.TEIDOf(d.Data)))
-	if now >= note.until || note.rank != refused && l.outlasts(note.rank, d.Waited, patience) {
+	if now >= note.until || note.rank != refused && l.outlasts(note.rank, d.Waited, l.patience) {
 		return false
 	}
 	m, _ := gtpu.Parse(d.Data)
@@ -78,13 +99,10 @@ func (l *lane) stopsUplink(now mono.Time, d *udp.Datagram, patience time.Duratio
 	return true
 }
 
-// stopsDownlink does so for a packet's record. That is sealed and may be data, so a refused call's are dropped only if they are stale.
-func (l *lane) stopsDownlink(now mono.Time, id session.ID, waited, patience time.Duration) bool {
-	if now >= l.door.shutUntil || !l.isLate(waited, patience) {
-		return false
-	}
+// stopsDownlink does so for a stale packet's record. That is sealed and may be data, so even a refused call's are not dropped before.
+func (l *lane) stopsDownlink(now mono.Time, id session.ID, waited time.Duration) bool {
 	note := l.door.sessions.Get(id)
-	if now >= note.until || l.outlasts(note.rank, waited, patience) {
+	if now >= note.until || l.outlasts(note.rank, waited, l.patience) {
 		return false
 	}
 	l.countStopped(note.rank)

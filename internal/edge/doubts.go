@@ -110,6 +110,7 @@ func (e *Edge) writeOffLeaver(c *connection) {
 
 // Overheard takes what another process of this edge has read on N3, in order, before anything that came later. That may have acted on it, or not.
 func (s *Lanes) Overheard(now mono.Time, t gtpu.Trace) {
+	s.join(now)
 	s.now = now
 	g, tunnel := s.front.gnbWith(t.From), n2.Tunnel{Addr: t.From.Addr(), TEID: n2.TEID(t.Number)}
 	switch {

@@ -274,3 +274,6 @@ func (s *Lanes) LongestConnectionRecord() (bytes int) {
 	}
 	return bytes
 }
+
+// StartCarrying does what many packets would bring about.
+func (s *Lanes) StartCarrying(now mono.Time) { s.startCarrying(now) }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"baton/internal/base/memory"
@@ -23,14 +24,18 @@ import (
 //
 //	lanes.go     a turn
 //	steering.go  which lane an input is for
+//	overlap.go   what the front does while they carry
 //	meeting.go   what lanes have in common
 //
-// Invariant: lanes run only within Crew.Run, and there touch nothing of each other's or the front's but the mesh and the serials.
+// Invariant: lanes run only within a Crew's jobs, and there touch nothing of each other's or the front's but the mesh and the serials.
 // So a turn is whole or absent, as that of one Edge is, and no message between them needs a record.
 
 // Crew does some jobs, side by side if that pays, and returns when all are done. Their time in all is in proportion to size, which is at least one.
 type Crew interface {
 	Run(step Step, jobs, size int, do func(job int))
+	// Start is Run, except that the jobs may go on until Finish, which must be called next.
+	Start(step Step, jobs, size int, do func(job int))
+	Finish()
 }
 
 // Step is the part of a turn that some jobs are.
@@ -40,6 +45,7 @@ type Step int
 const (
 	Carrying Step = iota
 	Signalling
+	CarryingAndSignalling
 	Keeping
 	Restoring
 	Steps
@@ -54,7 +60,7 @@ type LanesConfig struct {
 	UEsPerLane int
 }
 
-// Lanes is a whole edge. It is driven as one Edge is, with Carry after the packets.
+// Lanes is a whole edge. It is driven as one Edge is. The lanes act on packets in Flush, unless a Carry comes first.
 type Lanes struct {
 	LanesConfig
 	front   *Edge
@@ -68,8 +74,8 @@ type Lanes struct {
 	steering      steering
 	busy          []*lane // in the present step
 	jobs          [Steps]func(job int)
-	patience      time.Duration // of the packets that wait
-	room          int           // for openings, in the next Flush
+	room          int // for openings, in the next Flush
+	overlap       overlapping
 	holdsRequests bool
 	hearing       hearing
 	readCoreAt    mono.Time // see noteStall
@@ -80,12 +86,14 @@ type Lanes struct {
 // lane is an Edge, its input and its output.
 type lane struct {
 	*Edge
-	arrivals         []proxy.Arrival
-	urgent, fromCore batch
-	fromGNBs         batch
-	signals          []signal
-	claims           int // those of them that give a connection its RAN ID
-	shed             uint64
+	arrivals  []proxy.Arrival
+	packets   inbox // of the present step
+	carriesAt mono.Time
+	patience  time.Duration
+	reader    radio.Reader
+	signals   []signal
+	claims    int // those of them that give a connection its RAN ID
+	shed      uint64
 
 	toCore, toGNBs batch
 	labels         []udp.Label // of toGNBs
@@ -117,9 +125,15 @@ func NewLanes(cfg mesh.Config, core udp.Sender, out Output, use LanesConfig) (*L
 		s.lanes[i] = l
 	}
 	s.jobs = [Steps]func(int){
-		Carrying:   func(i int) { s.busy[i].carry(s.now, s.patience) },
+		Carrying:   func(i int) { s.busy[i].carry() },
 		Signalling: func(i int) { s.busy[i].signal(s.now, s.room) },
-		Keeping:    func(i int) { s.busy[i].keepChanges() },
+		CarryingAndSignalling: func(i int) {
+			if l := s.busy[i]; l.hasPackets() {
+				l.carry()
+			}
+			s.busy[i].signal(s.now, s.room)
+		},
+		Keeping: func(i int) { s.busy[i].keepChanges() },
 	}
 	return s, nil
 }
@@ -136,6 +150,7 @@ func (s *Lanes) EachLane(do func(records.Lane, *proxy.Proxy, udp.Sender)) {
 
 // all calls do with the front, and then with each lane, which may do anything.
 func (s *Lanes) all(now mono.Time, do func(*Edge)) {
+	s.join(now)
 	s.now = now
 	do(s.front)
 	for _, l := range s.lanes {
@@ -178,52 +193,68 @@ func (s *Lanes) Retain(now mono.Time, store *records.Store) (left int) {
 
 // run takes the lanes that are ready through a step, and then has them meet.
 func (s *Lanes) run(step Step, size int, ready func(*lane) bool) {
+	if s.choose(ready) {
+		s.Crew.Run(step, len(s.busy), size, s.jobs[step])
+	}
+	s.meet()
+}
+
+// choose lists the lanes of a step, and reports whether there are any.
+func (s *Lanes) choose(ready func(*lane) bool) bool {
 	s.busy = s.busy[:0]
 	for _, l := range s.lanes {
 		if ready(l) {
 			s.busy = append(s.busy, l)
 		}
 	}
-	if len(s.busy) > 0 {
-		s.Crew.Run(step, len(s.busy), size, s.jobs[step])
-	}
-	s.meet()
+	return len(s.busy) > 0
 }
 
-// Carry has the lanes act on the datagrams that they have been given, and returns how many packets they have shed since the last call.
+// Carry has the lanes act on all the datagrams that they have been given. It returns what Join does.
 func (s *Lanes) Carry(now mono.Time) (shed uint64) {
 	s.carry(now)
-	for _, l := range s.lanes {
-		shed, l.shed = shed+l.shed, 0
+	return s.Join(now)
+}
+
+// About so many packets cost as much as a step with none, and as a message of N2 or the mesh.
+const stepAsPackets, messageAsPackets = 64, 8
+
+func (s *Lanes) carry(now mono.Time) { s.run(Carrying, s.takePackets(now), (*lane).hasPackets) }
+
+// takePackets hands the lanes their datagrams for a step, and returns its size.
+func (s *Lanes) takePackets(now mono.Time) (size int) {
+	s.join(now)
+	size = s.steering.packets + stepAsPackets
+	for i, l := range s.lanes {
+		size += messageAsPackets * (len(l.arrivals) + len(l.signals))
+		l.packets, s.steering.inboxes[i] = s.steering.inboxes[i], l.packets
+		l.carriesAt, l.patience = now, s.steering.patience
 	}
-	return shed
-}
-
-// stepAsPackets is about what a step costs beside its packets.
-const stepAsPackets = 64
-
-func (s *Lanes) carry(now mono.Time) {
-	size := s.steering.packets + stepAsPackets
 	s.now, s.steering.packets, s.steering.forwarded = now, 0, false
-	s.run(Carrying, size, func(l *lane) bool {
-		return len(l.arrivals)+len(l.urgent.datagrams)+len(l.fromCore.datagrams)+len(l.fromGNBs.datagrams) > 0
-	})
+	return size
 }
 
-func (l *lane) carry(now mono.Time, patience time.Duration) {
+func (l *lane) hasPackets() bool {
+	in := &l.packets
+	return len(l.arrivals)+len(in.urgent.datagrams)+len(in.fromCore.datagrams)+len(in.fromGNBs.datagrams) > 0
+}
+
+func (l *lane) carry() {
+	now := l.carriesAt
 	l.dueAt, l.unkept = 0, true
 	l.mindLeavers(now)
+	fromCore, fromGNBs := l.passDoor(now, l.packets.fromCore.take(now), l.packets.fromGNBs.take(now))
 	for _, a := range l.arrivals {
 		l.proxy.Take(now, a)
 	}
 	clear(l.arrivals)
 	l.arrivals = l.arrivals[:0]
-	l.proxy.ReceivePriority(now, l.urgent.take(now))
-	if datagrams := l.fromCore.take(now); len(datagrams) > 0 {
-		l.shed += l.FromCore(now, datagrams, patience)
+	l.proxy.ReceivePriority(now, l.packets.urgent.take(now))
+	if len(fromCore) > 0 {
+		l.shed += l.FromCore(now, fromCore, l.patience)
 	}
-	if datagrams := l.fromGNBs.take(now); len(datagrams) > 0 {
-		l.shed += l.FromGNBs(now, datagrams, patience)
+	if len(fromGNBs) > 0 {
+		l.shed += l.FromGNBs(now, fromGNBs, l.patience)
 	}
 }
 
@@ -242,10 +273,13 @@ const noOpenings = -1
 
 // Flush is an Edge's. It leaves out the lanes that have nothing to do.
 func (s *Lanes) Flush(now mono.Time) (next mono.Time) {
-	s.carry(now)
-	ready := func(l *lane) bool { return l.dueAt <= now }
-	for again := true; again; ready = func(l *lane) bool { return l.dueAt == 0 } {
-		s.run(Signalling, 1, ready)
+	step, size := CarryingAndSignalling, s.takePackets(now)
+	if !slices.ContainsFunc(s.lanes[:], (*lane).hasPackets) {
+		step, size = Signalling, 1
+	}
+	ready := func(l *lane) bool { return l.dueAt <= now || l.hasPackets() }
+	for again := true; again; step, size, ready = Signalling, 1, func(l *lane) bool { return l.dueAt == 0 } {
+		s.run(step, size, ready)
 		s.shareLoad()
 		s.room, next, again = noOpenings, s.front.Flush(now), false
 		s.sharePaths()

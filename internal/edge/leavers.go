@@ -103,6 +103,7 @@ func (s *Lanes) noteStall(now mono.Time, batch []udp.Datagram) {
 		return
 	}
 	if batch[0].Waited >= longStall && now.Sub(s.readCoreAt) >= longStall {
+		s.join(now)
 		for _, l := range s.lanes {
 			l.leavers.wokeAt = now
 		}

@@ -294,6 +294,9 @@ func (s *Lanes) PacketsTook(now mono.Time, took time.Duration) {
 	s.shareBudget()
 }
 
+// HasBudget reports whether the edge limits its calls, or is finding out whether it must.
+func (s *Lanes) HasBudget() bool { return s.front.budget.calls != 0 || s.front.budget.short != 0 }
+
 // Behind is an Edge's.
 func (s *Lanes) Behind(now mono.Time) {
 	for _, l := range s.lanes {
@@ -312,14 +315,6 @@ func (s *Lanes) HoldRequests(held bool) {
 		}
 	}
 	s.holdsRequests = held
-}
-
-// ReadUpTo is a Proxy's.
-func (s *Lanes) ReadUpTo(now mono.Time, batch []udp.Datagram) {
-	s.front.proxy.ReadUpTo(now, batch)
-	for _, l := range s.lanes {
-		l.proxy.ReadUpTo(now, batch)
-	}
 }
 
 // LeftSteadily is a Proxy's.

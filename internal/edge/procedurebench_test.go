@@ -240,7 +240,7 @@ type benchHost struct {
 func (h *benchHost) Begin(m *pairtest.Machine, _ []pairtest.Output) {
 	h.require(h.edge == nil, "%v has taken over", m)
 	socket, cfg := h.Listen(h.id, func(d udp.Datagram) { h.fromCore = append(h.fromCore, d) })
-	e, err := edge.NewLanes(cfg, h, h, edge.LanesConfig{Crew: crew{}, Processors: *benchLanes, UEsPerLane: 1})
+	e, err := edge.NewLanes(cfg, h, h, edge.LanesConfig{Crew: new(crew), Processors: *benchLanes, UEsPerLane: 1})
 	h.require(err == nil, "%v", err)
 	h.machine, h.edge, h.socket = m, e, socket
 	e.Retain(h.Now(), m.Store)

@@ -22,22 +22,27 @@ type Edge = edge.Lanes
 
 func (*rig) newEdge(cfg mesh.Config, core udp.Sender, out edge.Output) (*Edge, error) {
 	cfg.Rand = &lockedReader{Reader: cfg.Rand}
-	return edge.NewLanes(cfg, core, out, edge.LanesConfig{Crew: crew{}, Processors: records.Lanes, UEsPerLane: 1})
+	return edge.NewLanes(cfg, core, out, edge.LanesConfig{Crew: new(crew), Processors: records.Lanes, UEsPerLane: 1})
 }
 
-type crew struct{}
+type crew struct{ begun sync.WaitGroup }
 
-func (crew) Run(_ edge.Step, jobs, _ int, do func(int)) {
-	var all sync.WaitGroup
+func (c *crew) Run(step edge.Step, jobs, size int, do func(int)) {
+	c.Start(step, jobs, size, do)
+	c.Finish()
+}
+
+func (c *crew) Start(_ edge.Step, jobs, _ int, do func(int)) {
 	for job := range jobs {
 		if *sideBySide {
-			all.Go(func() { do(job) })
+			c.begun.Go(func() { do(job) })
 		} else {
 			do(job)
 		}
 	}
-	all.Wait()
 }
+
+func (c *crew) Finish() { c.begun.Wait() }
 
 type lockedReader struct {
 	sync.Mutex
@@ -59,15 +64,24 @@ func oneAtATime(onSeal func([32]byte, uint32)) func([32]byte, uint32) {
 	}
 }
 
-// FromCore has the lanes act at once, and returns how many packets they have shed. So does FromGNBs.
+// FromCore returns how many packets the lanes have shed. So does FromGNBs.
 func (s *site) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) uint64 {
-	s.Edge.FromCore(now, batch, patience)
-	return s.Carry(now)
+	return s.read(now, batch, func() { s.Edge.FromCore(now, batch, patience) })
 }
 
 func (s *site) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) uint64 {
-	s.Edge.FromGNBs(now, batch, patience)
-	return s.Carry(now)
+	return s.read(now, batch, func() { s.Edge.FromGNBs(now, batch, patience) })
+}
+
+// read has the lanes act at once. If the site overlaps, the front sorts a fresh datagram while they carry the last, and leaves it for the turn.
+func (s *site) read(now mono.Time, batch []udp.Datagram, sort func()) (shed uint64) {
+	if !s.overlaps || s.turnsEvery != 0 || len(batch) != 1 || batch[0].Waited != 0 {
+		sort()
+		return s.Carry(now)
+	}
+	s.StartCarrying(now)
+	sort()
+	return s.Join(now)
 }
 
 // inOneLane has all further UEs register in the first lane, for a story about one lane's queues.

@@ -18,6 +18,8 @@ import (
 
 // site is an edge and its sockets.
 type site struct {
+	overlaps bool // see read
+
 	*Edge
 	r        *rig
 	id       session.NodeID

@@ -25,8 +25,6 @@ import (
 //	a session            the lanes are asked, and their answer is remembered
 
 const (
-	// packetsPerLane are carried together, so that a turn is short even if the lanes get one processor between them.
-	packetsPerLane = 512
 	// leastLanes are used by any edge that has the processors, so that a small one works as a large one does.
 	leastLanes = 2
 	// forgetSessionsEvery bounds the sessions whose lanes are remembered.
@@ -39,9 +37,17 @@ type steering struct {
 	earlier   table.Table[session.ID, records.Lane] // those that it has last forgotten. They say which lane to ask first.
 	forgetAt  mono.Time
 	reader    radio.Reader
-	packets   int  // that wait for Carry
-	forwarded bool // one of those is
+	inboxes   [records.Lanes]inbox // for the lanes' next step
+	packets   int                  // in those
+	forwarded bool                 // one of those is
+	patience  time.Duration        // for them
 }
+
+// inbox is copies of datagrams, by the queue from which they came.
+type inbox struct{ urgent, fromCore, fromGNBs batch }
+
+func urgentOf(in *inbox) *batch   { return &in.urgent }
+func ordinaryOf(in *inbox) *batch { return &in.fromCore }
 
 // inLane gives a random name the bits of the edge's lane.
 func (e *Edge) inLane(name uint32) uint32 {
@@ -98,28 +104,32 @@ func (s router) Route(to records.Lane, a proxy.Arrival) {
 	s.lanes[to-1].arrivals = append(s.lanes[to-1].arrivals, a)
 }
 
-// ReceivePriority is a Proxy's. The lanes act in Carry.
+// ReceivePriority is a Proxy's. The lanes act in their next step.
 func (s *Lanes) ReceivePriority(now mono.Time, datagrams []udp.Datagram) {
 	for i, d := range datagrams {
-		if !s.steerRadio(now, d, UselessAfter, func(l *lane) *batch { return &l.urgent }) {
+		if !s.steer(now, d, urgentOf) {
 			s.front.proxy.ReceivePriority(now, datagrams[i:i+1])
 		}
 	}
 }
 
-// FromCore is an Edge's. The lanes act in Carry, or sooner if many packets wait.
+// FromCore is an Edge's. The lanes begin to act if many packets wait, so Join or Carry must follow the last of a turn.
 func (s *Lanes) FromCore(now mono.Time, datagrams []udp.Datagram, patience time.Duration) {
 	if now >= s.steering.forgetAt {
 		s.steering.forget(now)
 	}
 	s.noteStall(now, datagrams)
+	s.steerFromCore(now, datagrams)
+	s.carryIfMany(now, patience)
+}
+
+func (s *Lanes) steerFromCore(now mono.Time, datagrams []udp.Datagram) {
 	for i, d := range datagrams {
 		memory.Ahead(i, len(datagrams), 2, 1, func(d, link int) { s.steering.prefetch(datagrams[d].Data, link) })
-		if !s.steerRadio(now, d, patience, func(l *lane) *batch { return &l.fromCore }) {
+		if !s.steer(now, d, ordinaryOf) {
 			s.front.proxy.Receive(now, d)
 		}
 	}
-	s.carryIfMany(now, patience)
 }
 
 func (s *steering) forget(now mono.Time) {
@@ -138,33 +148,43 @@ func (s *steering) prefetch(datagram []byte, link int) {
 	}
 }
 
-// steerRadio reports false for a datagram that is not the radio's. It gives each sealed record to its session's lane, and any other to all.
-func (s *Lanes) steerRadio(now mono.Time, d udp.Datagram, patience time.Duration, queue func(*lane) *batch) bool {
+// steer gives each sealed record of the radio to its session's lane, and any other to all. It reports false for a datagram
+// that the front is to take now.
+func (s *Lanes) steer(now mono.Time, d udp.Datagram, queue func(*inbox) *batch) bool {
 	r := &s.steering.reader
 	if !r.Reset(d.Data) {
-		return false
+		if s.overlap.on {
+			queue(&s.overlap.postponed).add(now, d)
+		}
+		return s.overlap.on
 	}
-	var begun [records.Lanes]bool
-	give := func(l *lane) {
-		b := queue(l)
-		if !begun[l.number-1] && !b.endsLike(now, r.Head(), d.Waited) {
+	var begun [records.Lanes + 1]bool
+	give := func(to records.Lane) {
+		in := &s.overlap.postponed
+		if to != 0 {
+			in = &s.steering.inboxes[to-1]
+			s.steering.packets++
+		}
+		b := queue(in)
+		if !begun[to] && !b.endsLike(now, r.Head(), d.Waited) {
 			b.add(now, udp.Datagram{From: d.From, Data: r.Head(), Waited: d.Waited})
 		}
-		begun[l.number-1] = true
-		s.steering.packets++
+		begun[to] = true
 		b.lengthen(r.Bytes())
 	}
 	for r.Next() {
-		if r.Kind != radio.KindClear {
-			number := (router{s}).LaneOf(r.Session)
-			if number != 0 && (r.Kind != radio.KindPacket || !s.lanes[number-1].stopsDownlink(now, r.Session, d.Waited, patience)) {
-				give(s.lanes[number-1])
+		switch {
+		case s.overlap.on:
+			give(s.steering.sessions.Get(r.Session)) // a clear record has none
+		case r.Kind != radio.KindClear:
+			if to := (router{s}).LaneOf(r.Session); to != 0 {
+				give(to)
 			}
-			continue
-		}
-		for _, l := range s.lanes {
-			if l.proxy.HasPhones() {
-				give(l)
+		default:
+			for _, l := range s.lanes {
+				if l.proxy.HasPhones() {
+					give(l.number)
+				}
 			}
 		}
 	}
@@ -178,18 +198,26 @@ func (b *batch) endsLike(now mono.Time, head []byte, waited time.Duration) bool 
 }
 
 // FromGNBs is an Edge's. The lanes act as for FromCore.
+//
+// What is for no tunnel is acted on ahead of their next step, since a refusal must not pass an answer to an Echo Request, nor be passed by one.
 func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.Duration) {
-	s.patience = patience
+	s.steering.patience = patience
 	if s.front.n3Waited = 0; len(datagrams) > 0 {
 		s.front.n3Waited = datagrams[len(datagrams)-1].Waited
 	}
 	for _, d := range datagrams {
 		if gtpu.IsForTunnel(d.Data) {
-			if l := s.laneNamed(gtpu.TEIDOf(d.Data)); !l.stopsUplink(now, &d, patience) {
-				l.fromGNBs.add(now, d)
-				s.steering.packets++
-			}
-			s.steering.forwarded = s.steering.forwarded || gtpu.TEIDOf(d.Data)&gtpu.Forwarding != 0
+			teid := gtpu.TEIDOf(d.Data)
+			s.steering.inboxes[teid%records.Lanes].fromGNBs.add(now, d)
+			s.steering.packets++
+			s.steering.forwarded = s.steering.forwarded || teid&gtpu.Forwarding != 0
+			continue
+		}
+		if s.steering.forwarded {
+			s.carry(now) // or an answer would prove the packets that came back ahead of it
+		}
+		if s.overlap.on {
+			s.overlap.postponed.fromGNBs.add(now, d)
 		} else {
 			s.signalledOnN3(now, d)
 		}
@@ -197,11 +225,7 @@ func (s *Lanes) FromGNBs(now mono.Time, datagrams []udp.Datagram, patience time.
 	s.carryIfMany(now, patience)
 }
 
-// signalledOnN3 acts at once, since a refusal must not pass an answer to an Echo Request, nor be passed by one.
 func (s *Lanes) signalledOnN3(now mono.Time, d udp.Datagram) {
-	if s.steering.forwarded {
-		s.carry(now) // or an answer would prove the packets that came back ahead of it
-	}
 	m, _ := gtpu.Parse(d.Data)
 	teid, refuses := m.LostTunnel()
 	refuses = refuses && m.Type == gtpu.ErrorIndication && !m.Unsupported && s.front.gnbAt(d.From.Addr()) != nil
@@ -213,12 +237,6 @@ func (s *Lanes) signalledOnN3(now mono.Time, d udp.Datagram) {
 		}
 	}
 	s.meet()
-}
-
-func (s *Lanes) carryIfMany(now mono.Time, patience time.Duration) {
-	if s.patience = patience; s.steering.packets >= packetsPerLane*s.Width() {
-		s.carry(now)
-	}
 }
 
 // Width returns how many lanes could run side by side now. It is at least one.

@@ -13,7 +13,7 @@ from pathlib import Path
 PARTS = {  # file: {function: part}
     "host/loop.go": {"turn": "rest", "send": "commit", "flushMesh": "mesh", "readCore": "rdCore", "readPriority": "rdPrio", "readN3": "rdN3", "signalPiece": "ngap"},
     "host/n2.go": {"readN2": "sctp", "endN2": "sctp"},
-    "host/crew.go": {"Run": "step", "join": "join", "call": "ring"},
+    "host/crew.go": {"Run": "step", "join": "join", "open": "ring", "Finish": "carry"},
     "steering.go": {"FromCore": "stCore", "FromGNBs": "stN3"},
     "meeting.go": {"meet": "meet"},
     "lanes.go": {"Flush": "flush", "KeepChanges": "keep"},
@@ -63,7 +63,7 @@ def build(binary):
     for name, parts in PARTS.items():
         text = Path("internal/edge", name).read_text()
         for function, part in parts.items():
-            part = '[]string{"carry", "signal", "keep", "rest"}[step]' if part == "step" else f'"{part}"'
+            part = '[]string{"carry", "signal", "carry", "keep", "rest"}[step]' if part == "step" else f'"{part}"'
             text = re.sub(rf"(?m)^(func \(\w \*(loop|crew|Lanes)\) {function}\(.*{{)$", rf"\1\ndefer mono.In(mono.In({part}))", text)
         if name == "host/loop.go":
             text = text.replace("\twaitsFrom := mono.Now()\n", '\twaitsFrom := mono.Now()\nmono.In("wait")\n')

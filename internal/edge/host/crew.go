@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/cpu"
+	"baton/internal/base/mono"
 	"baton/internal/edge"
 	"baton/internal/edge/records"
 )
@@ -16,8 +17,9 @@ import (
 // Each thread sleeps on a cpu.Bell. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 // A loop whose packets are late has no time to wake them for each step. They then linger, each for as long as it has worked.
 const (
-	// Each thread of a step has workPerThread at least. A loop that is short of time shares less than that.
-	workPerThread, workInHaste = 400 * time.Microsecond, 100 * time.Microsecond
+	// Each thread of a step has so much work at least: while calls are handed over, while packets are late, and otherwise.
+	// A lane's work costs more on a thread that has just woken, so it is shared only as far as a short step is worth that.
+	workPerThread, workInHaste, workAtEase = 500 * time.Microsecond, 100 * time.Microsecond, 2 * time.Millisecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
 	lingerFor = 200 * time.Microsecond
 	// No thread lingers longer than mostLinger, and none at all once packets have been in time for urgentFor.
@@ -37,13 +39,16 @@ type crew struct {
 	present   atomic.Pointer[shift]
 	dismissed atomic.Bool
 	usual     [edge.Steps]time.Duration // for each unit of its size
-	hastens   bool
+	least     time.Duration             // one of those three
 	urgent    bool
-	shifts    uint64 // for which it has called helpers
+	lateAt    mono.Time // when a packet of urgentCalls last was
+	shifts    uint64    // for which it has called helpers
 }
 
 // shift is one step's jobs.
 type shift struct {
+	step          edge.Step
+	size          int
 	do            func(job int)
 	jobs, threads int
 	urgent        bool
@@ -53,8 +58,8 @@ type shift struct {
 }
 
 func newCrew(helpers int) *crew {
-	c := &crew{helpers: make([]cpu.Bell, helpers)}
-	c.present.Store(new(shift))
+	c := &crew{helpers: make([]cpu.Bell, helpers), least: workInHaste}
+	c.present.Store(&shift{threads: 1})
 	c.usual[edge.Restoring], c.usual[edge.Carrying] = records.Lanes*workPerThread, firstFrameTakes // every call waits for the first of each
 	for i := range helpers {
 		go c.help(i+1, &c.helpers[i])
@@ -82,49 +87,78 @@ func (c *crew) dismiss() {
 	}
 }
 
+// heed takes how the edge is, once a turn has read its packets.
+func (c *crew) heed(now mono.Time, late, movesCalls bool, calls int) {
+	if late && calls >= urgentCalls {
+		c.lateAt = now
+	}
+	switch c.urgent = now.Sub(c.lateAt) < urgentFor; {
+	case late || c.urgent:
+		c.least = workInHaste
+	case movesCalls:
+		c.least = workPerThread
+	default:
+		c.least = workAtEase
+	}
+}
+
 // Run implements edge.Crew. It goes by the step's usual length, or else by the jobs that it has done so far.
 func (c *crew) Run(step edge.Step, jobs, size int, do func(job int)) {
 	began, took := time.Now(), time.Duration(0)
 	for job, ahead := 0, c.usual[step]*time.Duration(size); job < jobs; job++ {
 		if threads := c.threadsFor(jobs-job, ahead); threads > 1 {
-			took += c.share(job, jobs, threads, do)
+			c.open(&shift{do: do, jobs: jobs, threads: threads}, job, threads-1)
+			took += c.finish()
 			break
 		}
 		do(job)
 		took = time.Since(began)
 		ahead = took * time.Duration(jobs-job-1) / time.Duration(job+1)
 	}
+	c.note(step, size, took)
+}
+
+// Start implements edge.Crew. One more helper, if it has one, stands in for the loop.
+func (c *crew) Start(step edge.Step, jobs, size int, do func(job int)) {
+	threads := c.threadsFor(jobs, c.usual[step]*time.Duration(size))
+	c.open(&shift{step: step, size: size, do: do, jobs: jobs, threads: threads}, 0, min(threads, len(c.helpers)))
+}
+
+// Finish implements edge.Crew.
+func (c *crew) Finish() {
+	s := c.present.Load()
+	c.note(s.step, s.size, c.finish())
+}
+
+// finish does the loop's part of the shift, and returns how long all parts have taken.
+func (c *crew) finish() time.Duration {
+	s := c.present.Load()
+	s.work(0)
+	c.join(s)
+	return time.Duration(s.took.Load())
+}
+
+func (c *crew) note(step edge.Step, size int, took time.Duration) {
 	took /= time.Duration(size)
 	c.usual[step] = min(took, (c.usual[step]+took)/2) // one long step says little of the next
 }
 
 // threadsFor leaves out any that would not shorten the step: five threads take as long over eight jobs as four do.
 func (c *crew) threadsFor(jobs int, work time.Duration) int {
-	least := workPerThread
-	if c.hastens || c.urgent {
-		least = workInHaste
-	}
-	threads := max(min(int(work/least), jobs, len(c.helpers)+1), 1)
+	threads := max(min(int(work/c.least), jobs, len(c.helpers)+1), 1)
 	rounds := (jobs + threads - 1) / threads
 	return (jobs + rounds - 1) / rounds
 }
 
-// share does the jobs from first on with some helpers, and returns how long they have taken in all.
-func (c *crew) share(first, jobs, threads int, do func(job int)) time.Duration {
-	s := &shift{do: do, jobs: jobs, threads: threads, urgent: c.urgent}
+// open offers the jobs from first on to so many helpers.
+func (c *crew) open(s *shift, first, helpers int) {
 	for job := range first {
 		s.taken[job].Store(true)
 	}
-	s.left.Store(int32(jobs - first))
+	s.urgent = c.urgent
+	s.left.Store(int32(s.jobs - first))
 	c.present.Store(s)
 	c.shifts++
-	c.call(threads - 1)
-	s.work(0)
-	c.join(s)
-	return time.Duration(s.took.Load())
-}
-
-func (c *crew) call(helpers int) {
 	for i := range helpers {
 		c.helpers[i].Ring()
 	}
@@ -147,7 +181,7 @@ func (c *crew) join(s *shift) {
 
 // work does a thread's own jobs, and then those that are left, from the thread that wakes last. It reports whether it has ended the shift.
 func (s *shift) work(thread int) (ended bool) {
-	for job := thread; job < s.jobs; job += s.threads {
+	for job := thread % s.threads; job < s.jobs; job += s.threads {
 		ended = s.try(job) || ended
 	}
 	for job := s.jobs - 1; job >= 0 && !ended; job-- {

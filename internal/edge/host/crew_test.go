@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/cpu"
+	"baton/internal/base/mono"
 	"baton/internal/edge"
 )
 
@@ -16,7 +17,12 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 		for round := range 200 {
 			done := make([]int, 1+round%8)
 			c.usual[edge.Carrying], c.urgent = workPerThread*8, round%3 == 0
-			c.Run(edge.Carrying, len(done), 1, func(job int) { done[job]++ })
+			if do := func(job int) { done[job]++ }; round%5 == 0 {
+				c.Start(edge.Carrying, len(done), 1, do)
+				c.Finish()
+			} else {
+				c.Run(edge.Carrying, len(done), 1, do)
+			}
 			if slices.Min(done) != 1 || slices.Max(done) != 1 {
 				t.Fatalf("with %d helpers the jobs are done %v times", helpers, done)
 			}
@@ -26,14 +32,29 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 }
 
 func TestAStepHasNoThreadThatWouldNotShortenIt(t *testing.T) {
-	c := &crew{helpers: make([]cpu.Bell, 7)}
+	c := &crew{helpers: make([]cpu.Bell, 7), least: workPerThread}
 	for shares, want := range []int{1, 1, 2, 3, 4, 4, 4, 4, 8, 8} {
 		if got := c.threadsFor(8, time.Duration(shares)*workPerThread); got != want {
 			t.Errorf("%d shares of work get %d threads, not %d", shares, got, want)
 		}
 	}
-	if c.hastens = true; c.threadsFor(8, 2*workPerThread) != 8 {
-		t.Error("a loop that is short of time uses no more")
+}
+
+func TestAStepIsSharedFurtherTheMoreItsLengthMatters(t *testing.T) {
+	c, now := &crew{helpers: make([]cpu.Bell, 7)}, mono.Time(time.Hour)
+	for _, each := range []struct {
+		late, movesCalls bool
+		calls, threads   int
+		lingers          bool
+	}{
+		{false, false, urgentCalls, 1, false}, {false, true, urgentCalls, 4, false}, {true, false, urgentCalls - 1, 8, false},
+		{true, false, urgentCalls, 8, true}, {false, false, urgentCalls, 8, true}, {false, false, urgentCalls, 1, false},
+	} {
+		now = now.Add(urgentFor / 2)
+		c.heed(now, each.late, each.movesCalls, each.calls)
+		if got := c.threadsFor(8, 4*workPerThread); got != each.threads || c.urgent != each.lingers {
+			t.Errorf("%+v has %d threads, and lingering is %v", each, got, c.urgent)
+		}
 	}
 }
 

@@ -75,7 +75,6 @@ type loop struct {
 	turnedAt   mono.Time
 	dueAt      mono.Time
 	reportAt   mono.Time
-	lateAt     mono.Time     // when a packet of urgentCalls last was
 	waited     time.Duration // the longest that a datagram of this turn had
 	unfinished bool          // the last turn has left signalling
 	stopping   bool
@@ -126,7 +125,11 @@ func (l *loop) turn(limit mono.Time) {
 	if reads != downlink {
 		now = l.readN3(now)
 	}
-	l.figures.shed += l.edge.Carry(now)
+	l.figures.shed += l.edge.Join(now)
+	l.crew.heed(now, l.waited >= lateAfter || l.pressure.first.owed != bothWays, l.edge.MovesCalls(now), l.edge.Calls())
+	if !l.hasTime(now) {
+		l.figures.shed += l.edge.Carry(now)
+	}
 	now = mono.Now()
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.pressure.queue.note(now, l.waited, waitsFrom < notBefore)
@@ -142,15 +145,15 @@ func (l *loop) turn(limit mono.Time) {
 	l.settleLastPiece(now)
 	l.signal(now, l.figures.late > late)
 	l.send()
-	l.crew.hastens = mono.Now().Sub(l.turnedAt) >= yieldAfter
-	if l.waited >= lateAfter && l.edge.Calls() >= urgentCalls {
-		l.lateAt = now
-	}
-	l.crew.urgent = now.Sub(l.lateAt) < urgentFor
 	l.noteFirstFrames(now)
 	l.keepNames(now)
 	l.dropped.Sample(l.Flight, now, l.drops)
 	l.Health.movesCalls.Store(l.edge.MovesCalls(now))
+}
+
+// hasTime reports whether packets and signalling can be one step, since nothing has to choose between them.
+func (l *loop) hasTime(now mono.Time) bool {
+	return l.waited < lateAfter && l.pressure.patience(now) == uselessAfter && l.pressure.first.owed == bothWays && !l.edge.HasBudget()
 }
 
 func (l *loop) press(now mono.Time) {

@@ -37,7 +37,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	p.Health.catchesUpUntil.Store(int64(began.Add(catchUpFor)))
 	l := &loop{process: p, gate: g, records: store, namesMirrored: true, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
 	processors := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1) // the last sends what they have made
-	l.crew = newCrew(min(processors, records.Lanes) - 1)
+	l.crew = newCrew(min(processors-1, records.Lanes))
 	defer l.crew.dismiss()
 	heldFor := func(queuedAt mono.Time) time.Duration { return l.courier.HeldFor(queuedAt) }
 	l.edge, err = edge.NewLanes(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight, HeldFor: heldFor}, p.core, l,
