@@ -20,7 +20,7 @@ const (
 )
 
 // The operations of futex(2), within one process.
-const futexWait, futexWake = 128, 129
+const futexWait, futexWake, futexWaitBitset, futexWakeBitset = 128, 129, 137, 138
 
 // Ring makes the present or the next Wait return.
 func (b *Bell) Ring() {
@@ -33,28 +33,18 @@ func (b *Bell) Ring() {
 func (b *Bell) Wait(timeout time.Duration) {
 	if timeout > 0 && b.state.CompareAndSwap(quiet, awaited) {
 		ts := syscall.NsecToTimespec(int64(timeout))
-		sleepOn(&b.state, &ts)
+		sleepOn(&b.state, futexWait, awaited, &ts, 0)
 	}
 	b.state.Swap(quiet) // a load too, so that the caller sees the work of any Ring that this erases
-}
-
-// Linger stays awake until a Ring, for so long at most, and returns how long that was. The next Wait then returns at once, and
-// the Ring has needed no system call. Meanwhile any other thread or goroutine that wants the processor has it.
-func (b *Bell) Linger(most time.Duration) (took time.Duration) {
-	for began := time.Now(); took < most && b.state.Load() != rung; took = time.Since(began) {
-		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
-		Stay()
-	}
-	return took
 }
 
 // sleepOn gives up the processor at once. After an ordinary system call Go's monitor would take it, and then poll every 20 µs.
 //
 //go:nosplit
 //go:norace
-func sleepOn(state *atomic.Uint32, ts *syscall.Timespec) {
+func sleepOn(state *atomic.Uint32, operation uintptr, while uint32, ts *syscall.Timespec, bits uint32) {
 	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(state)), futexWait, awaited, uintptr(unsafe.Pointer(ts)), 0, 0)
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(state)), operation, uintptr(while), uintptr(unsafe.Pointer(ts)), 0, uintptr(bits))
 	exitsyscall()
 }
 

@@ -14,7 +14,7 @@ import (
 // turns out to be long. Helpers then take the lanes that it has not come to, each the same ones if it can, since those are in its cache.
 // The loop never waits for a helper that has not begun.
 //
-// Each thread sleeps on a cpu.Bell. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
+// Each thread sleeps on one of some cpu.Bells. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 // A loop whose packets are late has no time to wake them for each step. They then linger, each for as long as it has worked.
 const (
 	// Each thread of a step has so much work at least: while calls are handed over, while packets are late, and otherwise.
@@ -34,8 +34,8 @@ const (
 
 // crew implements edge.Crew, for one job of each lane at most.
 type crew struct {
-	helpers   []cpu.Bell
-	loop      cpu.Bell
+	helpers   int
+	bells     cpu.Bells // by thread, of which the loop is the first
 	present   atomic.Pointer[shift]
 	dismissed atomic.Bool
 	usual     [edge.Steps]time.Duration // for each unit of its size
@@ -58,33 +58,31 @@ type shift struct {
 }
 
 func newCrew(helpers int) *crew {
-	c := &crew{helpers: make([]cpu.Bell, helpers), least: workInHaste}
+	c := &crew{helpers: helpers, least: workInHaste}
 	c.present.Store(&shift{threads: 1})
 	c.usual[edge.Restoring], c.usual[edge.Carrying] = records.Lanes*workPerThread, firstFrameTakes // every call waits for the first of each
 	for i := range helpers {
-		go c.help(i+1, &c.helpers[i])
+		go c.help(i + 1)
 	}
 	return c
 }
 
-func (c *crew) help(thread int, bell *cpu.Bell) {
-	for earned := time.Duration(0); !c.dismissed.Load(); bell.Wait(time.Hour) {
+func (c *crew) help(thread int) {
+	for earned := time.Duration(0); !c.dismissed.Load(); c.bells.Wait(thread) {
 		s, began := c.present.Load(), time.Now()
 		if s.work(thread) {
-			c.loop.Ring()
+			c.bells.Ring(0, 1)
 		}
 		if s.urgent {
 			earned = min(earned+2*time.Since(began), mostLinger)
-			earned = max(earned-bell.Linger(earned), 0)
+			earned = max(earned-c.bells.Linger(thread, earned), 0)
 		}
 	}
 }
 
 func (c *crew) dismiss() {
 	c.dismissed.Store(true)
-	for i := range c.helpers {
-		c.helpers[i].Ring()
-	}
+	c.bells.Ring(1, c.helpers)
 }
 
 // heed takes how the edge is, once a turn has read its packets.
@@ -121,7 +119,7 @@ func (c *crew) Run(step edge.Step, jobs, size int, do func(job int)) {
 // Start implements edge.Crew. One more helper, if it has one, stands in for the loop.
 func (c *crew) Start(step edge.Step, jobs, size int, do func(job int)) {
 	threads := c.threadsFor(jobs, c.usual[step]*time.Duration(size))
-	c.open(&shift{step: step, size: size, do: do, jobs: jobs, threads: threads}, 0, min(threads, len(c.helpers)))
+	c.open(&shift{step: step, size: size, do: do, jobs: jobs, threads: threads}, 0, min(threads, c.helpers))
 }
 
 // Finish implements edge.Crew.
@@ -133,8 +131,9 @@ func (c *crew) Finish() {
 // finish does the loop's part of the shift, and returns how long all parts have taken.
 func (c *crew) finish() time.Duration {
 	s := c.present.Load()
-	s.work(0)
-	c.join(s)
+	if !s.work(0) && s.jobs > 0 {
+		c.join(s)
+	}
 	return time.Duration(s.took.Load())
 }
 
@@ -145,7 +144,7 @@ func (c *crew) note(step edge.Step, size int, took time.Duration) {
 
 // threadsFor leaves out any that would not shorten the step: five threads take as long over eight jobs as four do.
 func (c *crew) threadsFor(jobs int, work time.Duration) int {
-	threads := max(min(int(work/c.least), jobs, len(c.helpers)+1), 1)
+	threads := max(min(int(work/c.least), jobs, c.helpers+1), 1)
 	rounds := (jobs + threads - 1) / threads
 	return (jobs + rounds - 1) / rounds
 }
@@ -159,24 +158,17 @@ func (c *crew) open(s *shift, first, helpers int) {
 	s.left.Store(int32(s.jobs - first))
 	c.present.Store(s)
 	c.shifts++
-	for i := range helpers {
-		c.helpers[i].Ring()
-	}
+	c.bells.Ring(1, helpers)
 }
 
-// join returns once the shift's last job has ended.
+// join waits for the helper that ends the shift.
 func (c *crew) join(s *shift) {
-	if s.urgent && s.left.Load() > 0 {
-		c.loop.Wait(0)
-		if s.left.Load() > 0 {
-			c.loop.Linger(mostLinger)
-		}
+	if s.urgent {
+		c.bells.Linger(0, mostLinger)
 	}
-	for began := time.Now(); s.left.Load() > 0; {
-		if time.Since(began) >= lingerFor {
-			c.loop.Wait(time.Hour)
-		}
+	for began := time.Now(); s.left.Load() > 0 && time.Since(began) < lingerFor; {
 	}
+	c.bells.Wait(0)
 }
 
 // work does a thread's own jobs, and then those that are left, from the thread that wakes last. It reports whether it has ended the shift.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 	"baton/internal/edge"
 )
@@ -32,7 +31,7 @@ func TestACrewDoesEachJobOnceWithAnyNumberOfHelpers(t *testing.T) {
 }
 
 func TestAStepHasNoThreadThatWouldNotShortenIt(t *testing.T) {
-	c := &crew{helpers: make([]cpu.Bell, 7), least: workPerThread}
+	c := &crew{helpers: 7, least: workPerThread}
 	for shares, want := range []int{1, 1, 2, 3, 4, 4, 4, 4, 8, 8} {
 		if got := c.threadsFor(8, time.Duration(shares)*workPerThread); got != want {
 			t.Errorf("%d shares of work get %d threads, not %d", shares, got, want)
@@ -41,7 +40,7 @@ func TestAStepHasNoThreadThatWouldNotShortenIt(t *testing.T) {
 }
 
 func TestAStepIsSharedFurtherTheMoreItsLengthMatters(t *testing.T) {
-	c, now := &crew{helpers: make([]cpu.Bell, 7)}, mono.Time(time.Hour)
+	c, now := &crew{helpers: 7}, mono.Time(time.Hour)
 	for _, each := range []struct {
 		late, movesCalls bool
 		calls, threads   int
