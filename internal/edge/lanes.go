@@ -33,7 +33,7 @@ import (
 // Crew does some jobs, side by side if that pays, and returns when all are done. Their time in all is in proportion to size, which is at least one.
 type Crew interface {
 	Run(step Step, jobs, size int, do func(job int))
-	// Start is Run, except that the jobs may go on until Finish, which must be called next.
+	// Start is Run for one job or more, except that the jobs may go on until Finish, which must be called next.
 	Start(step Step, jobs, size int, do func(job int))
 	Finish()
 }

@@ -17,9 +17,9 @@ import (
 // Each thread sleeps on one of some cpu.Bells. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 // A loop whose packets are late has no time to wake them for each step. They then linger, each for as long as it has worked.
 const (
-	// Each thread of a step has so much work at least: while calls are handed over, while packets are late, and otherwise.
+	// Each thread of a step has so much work at least: while packets are late or calls are handed over, while helpers linger, and otherwise.
 	// A lane's work costs more on a thread that has just woken, so it is shared only as far as a short step is worth that.
-	workPerThread, workInHaste, workAtEase = 500 * time.Microsecond, 100 * time.Microsecond, 2 * time.Millisecond
+	workPerThread, workInHaste, workAtEase = 400 * time.Microsecond, 100 * time.Microsecond, 2 * time.Millisecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
 	lingerFor = 200 * time.Microsecond
 	// No thread lingers longer than mostLinger, and none at all once packets have been in time for urgentFor.
@@ -91,9 +91,9 @@ func (c *crew) heed(now mono.Time, late, movesCalls bool, calls int) {
 		c.lateAt = now
 	}
 	switch c.urgent = now.Sub(c.lateAt) < urgentFor; {
-	case late || c.urgent:
+	case c.urgent:
 		c.least = workInHaste
-	case movesCalls:
+	case late || movesCalls:
 		c.least = workPerThread
 	default:
 		c.least = workAtEase
@@ -131,7 +131,7 @@ func (c *crew) Finish() {
 // finish does the loop's part of the shift, and returns how long all parts have taken.
 func (c *crew) finish() time.Duration {
 	s := c.present.Load()
-	if !s.work(0) && s.jobs > 0 {
+	if !s.work(0) {
 		c.join(s)
 	}
 	return time.Duration(s.took.Load())

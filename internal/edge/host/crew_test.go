@@ -46,7 +46,7 @@ func TestAStepIsSharedFurtherTheMoreItsLengthMatters(t *testing.T) {
 		calls, threads   int
 		lingers          bool
 	}{
-		{false, false, urgentCalls, 1, false}, {false, true, urgentCalls, 4, false}, {true, false, urgentCalls - 1, 8, false},
+		{false, false, urgentCalls, 1, false}, {false, true, urgentCalls, 4, false}, {true, false, urgentCalls - 1, 4, false},
 		{true, false, urgentCalls, 8, true}, {false, false, urgentCalls, 8, true}, {false, false, urgentCalls, 1, false},
 	} {
 		now = now.Add(urgentFor / 2)
