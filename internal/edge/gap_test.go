@@ -106,6 +106,11 @@ func (o *orbit) speakTo(from, to *phone) {
 	})
 }
 
+func (o *orbit) speakToFarEnd(p *phone) {
+	o.speak(&p.up, func() { o.sendUp(p, true) })
+	o.speak(&p.down, func() { o.sendDown(p, p.Address, true) })
+}
+
 func (o *orbit) cutFeeders() {
 	setting := federationtest.Plane.Core()
 	o.Drop = func(from, to netip.AddrPort) bool {
@@ -164,8 +169,7 @@ func (o *orbit) storm(kinds map[string][]session.Cell, cut bool) map[string][]ti
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		for _, ends := range calls[kind] {
 			if p, q := ends[0], ends[len(ends)-1]; p == q {
-				o.speak(&p.up, func() { o.sendUp(p, true) })
-				o.speak(&p.down, func() { o.sendDown(p, p.Address, true) })
+				o.speakToFarEnd(p)
 				ways[p] = []*direction{&p.up, &p.down}
 			} else {
 				o.speakTo(p, q)

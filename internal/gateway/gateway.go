@@ -96,9 +96,9 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 func newGateway(deliver Deliver) *Gateway {
 	return &Gateway{
 		deliver:  deliver,
-		unheard:  unheard{anchors: map[session.ShardID]*hearing{}, packets: ring{keepFor: StaleAfter}},
+		unheard:  unheard{anchors: map[session.ShardID]*hearing{}, packets: leg.Ring{KeepFor: StaleAfter}},
 		mirror:   newMirror(),
-		resender: resender{repeated: map[session.NodeID]mono.Time{}, voice: ring{keepFor: resendFor}},
+		resender: resender{repeated: map[session.NodeID]mono.Time{}, voice: leg.Ring{KeepFor: resendFor}},
 	}
 }
 

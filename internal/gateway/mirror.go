@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -44,13 +45,13 @@ type mirror struct {
 	// When the oldest packet arrived that the unconfirmed batch counts, and the oldest that has been counted since; or mono.Never.
 	sentSince, risenSince mono.Time
 
-	held      ring
+	held      leg.Ring
 	heldSince mono.Time         // when the oldest arrived that waits there, or mono.Never
 	heldFor   []session.ShardID // the anchors that those came from
 }
 
 func newMirror() mirror {
-	return mirror{sentSince: mono.Never, risenSince: mono.Never, heldSince: mono.Never, held: ring{keepFor: StaleAfter}}
+	return mirror{sentSince: mono.Never, risenSince: mono.Never, heldSince: mono.Never, held: leg.Ring{KeepFor: StaleAfter}}
 }
 
 // findSiblings follows a change of the federation.
@@ -172,7 +173,7 @@ func (g *Gateway) mirrorWindow() time.Duration {
 // holdForMirror keeps a packet. No Ack then goes to its anchor, which is asked instead whether it hears this node.
 func (g *Gateway) holdForMirror(now, arrivedAt mono.Time, anchor session.ShardID, f *frame.Frame) {
 	g.figures.held++
-	g.mirror.held.keep(arrivedAt, f, [session.Legs]session.NodeID{anchor.Node(0)})
+	g.mirror.held.Keep(arrivedAt, f, [session.Legs]session.NodeID{anchor.Node(0)})
 	g.mirror.holds(arrivedAt, anchor)
 	g.mesh.Question(now, anchor, aheadBy)
 }
@@ -187,18 +188,18 @@ func (g *Gateway) releaseMirrored(now mono.Time) {
 	}
 	m.heldSince, m.heldFor = mono.Never, m.heldFor[:0]
 	var f frame.Frame
-	for kept, b := range m.held.all(now) {
-		switch anchor := kept.by[0].Shard(); {
-		case kept.by[0] == 0:
-		case g.awaitsMirror(now, kept.at, anchor):
-			m.holds(kept.at, anchor)
+	for kept, b := range m.held.All(now) {
+		switch anchor := kept.By[0].Shard(); {
+		case kept.By[0] == 0:
+		case g.awaitsMirror(now, kept.At, anchor):
+			m.holds(kept.At, anchor)
 		case f.Parse(b):
-			kept.by[0] = 0
-			g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, arrival{at: kept.at, anchor: anchor, heard: true})
+			kept.By[0] = 0
+			g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, arrival{at: kept.At, anchor: anchor, heard: true})
 		}
 	}
 	if m.heldSince == mono.Never {
-		m.held.clear()
+		m.held.Clear()
 	}
 }
 

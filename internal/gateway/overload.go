@@ -46,7 +46,7 @@ func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) boo
 		g.refused(p)
 		return false
 	}
-	g.resender.voice.keep(g.links.Now, f, to)
+	g.resender.voice.Keep(g.links.Now, f, to)
 	f.Leg = 0
 	g.countTransit(p, f) // last, since a note takes the place of f's bytes
 	return true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 type resender struct {
-	voice    ring
+	voice    leg.Ring
 	repeated map[session.NodeID]mono.Time // how far each replica had confirmed when its frames were last repeated
 	lookAt   mono.Time
 }
@@ -29,7 +30,7 @@ type resender struct {
 // resendVoice sends again the copies that went to replicas which have just failed.
 func (g *Gateway) resendVoice(now mono.Time) {
 	r, t := &g.resender, g.links.Topology
-	if now < r.lookAt || now.Sub(r.voice.latest()) >= resendFor {
+	if now < r.lookAt || now.Sub(r.voice.Latest()) >= resendFor {
 		return
 	}
 	r.lookAt = now.Add(verdictsEvery)
@@ -51,14 +52,14 @@ func (g *Gateway) resendVoice(now mono.Time) {
 // resendPast repeats the copies that went to a replica since a time.
 func (g *Gateway) resendPast(failed session.NodeID, since mono.Time) {
 	var f frame.Frame
-	for kept, b := range g.resender.voice.all(g.links.Now) {
+	for kept, b := range g.resender.voice.All(g.links.Now) {
 		for leg := range session.Leg(session.Legs) {
-			if kept.by[leg] != failed || kept.at < since || !f.Parse(b) {
+			if kept.By[leg] != failed || kept.At < since || !f.Parse(b) {
 				continue
 			}
-			f.Leg, kept.by[leg] = leg, 0
+			f.Leg, kept.By[leg] = leg, 0
 			to := g.links.Pick(failed.Shard(), f.Packet.Destination, 0, leg)
-			if to == kept.by[1-leg] { // the legs have changed places since, and the other copy has gone that way
+			if to == kept.By[1-leg] { // the legs have changed places since, and the other copy has gone that way
 				to = g.links.Pick(failed.Shard(), f.Packet.Destination, 0, 1-leg)
 			}
 			if to != failed {

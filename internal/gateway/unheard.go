@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -31,7 +32,7 @@ type unheard struct {
 	anchors map[session.ShardID]*hearing
 	all     []*hearing
 	holding []*hearing // those whose packets wait
-	packets ring
+	packets leg.Ring
 	cutOff  cutOff
 }
 
@@ -90,7 +91,7 @@ func (g *Gateway) hold(arrivedAt mono.Time, f *frame.Frame) {
 		u.holding = append(u.holding, h)
 	}
 	g.figures.held++
-	u.packets.keep(arrivedAt, f, [session.Legs]session.NodeID{g.anchor})
+	u.packets.Keep(arrivedAt, f, [session.Legs]session.NodeID{g.anchor})
 }
 
 // releaseHeard sends out the packets of each anchor that confirms again.
@@ -101,18 +102,18 @@ func (g *Gateway) releaseHeard(now mono.Time) {
 	}
 	u.holding = slices.DeleteFunc(u.holding, func(h *hearing) bool {
 		if !g.advances(h) {
-			return now.Sub(u.packets.latest()) >= StaleAfter
+			return now.Sub(u.packets.Latest()) >= StaleAfter
 		}
 		var f frame.Frame
-		for kept, b := range u.packets.all(now) {
-			if kept.by[0].Shard() == h.shard && f.Parse(b) {
-				kept.by[0] = 0
-				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, arrival{at: kept.at, anchor: h.shard, heard: true})
+		for kept, b := range u.packets.All(now) {
+			if kept.By[0].Shard() == h.shard && f.Parse(b) {
+				kept.By[0] = 0
+				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, arrival{at: kept.At, anchor: h.shard, heard: true})
 			}
 		}
 		return true
 	})
 	if len(u.holding) == 0 {
-		u.packets.clear()
+		u.packets.Clear()
 	}
 }

@@ -67,6 +67,7 @@ func (b *Beam) advance(now mono.Time) { b.now = now }
 func (b *Beam) Flush(now mono.Time) (next mono.Time) {
 	b.advance(now)
 	next = b.monitor.heartbeat.run(b)
+	next = min(next, b.monitor.rounds.run(b))
 	next = min(next, b.timers.run(now))
 	b.writer.Flush()
 	return next

@@ -22,7 +22,7 @@ var staysBehind = []string{
 	"usageReporter.reportAt", "usageReporter.reportedAt", "books.reportWindow", "usageReporter.unreported", "usageReporter.savedBy", "usageReporter.turnedAt", "books.late", "count.reportedIn",
 	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.laterTurn", "transfer.refusalUntold", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
-	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
+	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "sent.lone", "recent.oldest",
 	// Or to one edge.
 	"usageReporter.stalledUntil", "relayed.challenge", "relayed.handover", "relayed.reselection", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "wallet.loan", "slice.blindAt", "slice.source", "slice.mark", "books.declines", "phone.quit", "phone.withdrawBy",

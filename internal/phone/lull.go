@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
 
@@ -13,9 +14,8 @@ const (
 	// frameEvery is the interval that nearly every voice codec uses. A call with another only finds a worse lull.
 	frameEvery = 20 * time.Millisecond
 	// A lull lasts for lullLeft after a frame is taken.
-	lullLeft = 2 * time.Millisecond
-	// A direction has paused after this long with no frame. That allows for one which only the slower leg brings.
-	pausedAfter = 2*frameEvery + lullLeft
+	lullLeft    = 2 * time.Millisecond
+	pausedAfter = session.PausedAfter
 )
 
 // nextLull returns when a call should leave, unless it takes another frame first.

@@ -42,6 +42,7 @@ type monitor struct {
 	loads                table.Table[session.NodeID, load]
 	loadedUntil          mono.Time // no node's level holds beyond this
 	heartbeat            heartbeat
+	rounds               rounds
 	waited               time.Duration // the datagram that is being read, in its socket: see Beam.ReceiveAfter
 	leftSince, leftUntil mono.Time     // see Beam.LeftSteadily
 }
@@ -221,7 +222,7 @@ func (a *shardView) timeQueue(now mono.Time, s *replicaView, sentAt mono.Time) {
 // hear notes a beacon or an authentic record. hearsAt is when that shows the replica to have heard a phone, or zero.
 func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) {
 	a := mon.shard(from.Shard())
-	s := &a.replicas[from.Replica()]
+	s, wereDown := &a.replicas[from.Replica()], a.down
 	if now.Sub(a.heardAt) > steadyGap {
 		a.steadySince = now
 	}
@@ -247,6 +248,7 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 	if a.keepsStalling(now, s) {
 		a.down |= 1 << from.Replica()
 	}
+	mon.rounds.wanted = mon.rounds.wanted || a.down&^wereDown != 0
 }
 
 // keepsStalling reports whether both legs are better off on a replica's siblings, by the lateness of their beacons.

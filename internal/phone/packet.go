@@ -203,6 +203,7 @@ func (p *phone) number(to *flow.Flow, paidBy session.Version, class frame.Class,
 		}
 		f.standing.Speak(p.now, &s.packet)
 		starting := !p.inCall(p.now)
+		s.lone = p.now.Sub(f.voiceAt) > pausedAfter
 		f.voiceAt, f.spoke.Far = p.now, ip.Destination()
 		f.spoke.OwnPort, f.spoke.Port = ip.Ports()
 		if !to.To.Phone() {
@@ -274,10 +275,10 @@ func (p *phone) repeatThrough(to session.NodeID, since mono.Time) {
 	p.repeatSome(to, since, func(*sent) bool { return true })
 }
 
-// repeatLost does so for a leg that has failed, with or without the voice. It leaves out voice that has been sent
+// repeatLost does so for a leg that has failed, with or without the voice of a spurt. It leaves out voice that has been sent
 // mostSends times: an anchor that is overloaded fails one leg after another, and each repeat would add to its load.
 func (p *phone) repeatLost(to session.NodeID, since mono.Time, voice bool) {
-	p.repeatSome(to, since, func(s *sent) bool { return voice && s.sends < mostSends })
+	p.repeatSome(to, since, func(s *sent) bool { return (voice || s.lone) && s.sends < mostSends })
 }
 
 func (p *phone) repeatSome(to session.NodeID, since mono.Time, voice func(*sent) bool) {

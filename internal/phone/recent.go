@@ -17,6 +17,7 @@ type sent struct {
 	flow       *flow.Flow
 	packet     frame.Packet
 	sends      uint8              // how often it has been transmitted, up to mostSends
+	lone       bool               // it is voice that followed a pause, so its call cannot do without it
 	refused    [session.Legs]bool // see recent.refuse
 }
 

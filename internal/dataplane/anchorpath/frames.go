@@ -174,8 +174,18 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 			p.refuse(to, f, from)
 		} else if !note && p.links.Mesh.Gone(p.links.Now, to) { // any that was usable would have been picked
 			p.forLostOwner(r)
+		} else if !note && f.Packet.Class == frame.Voice {
+			p.keepAfterPause(r, to, f)
 		}
 	}
+}
+
+// keepAfterPause follows the sending of a frame of voice to a serving replica. The next after a pause may be 160 ms away too.
+func (p *Path) keepAfterPause(r *route, to session.NodeID, f *frame.Frame) {
+	if p.links.Now.Sub(r.voiceAt) > session.PausedAfter {
+		p.links.KeepCopy(to, f)
+	}
+	r.voiceAt = p.links.Now
 }
 
 // sendDown returns the serving replica, if any, and whether that has room for the frame. If not, it returns the other leg's.

@@ -20,6 +20,7 @@ type route struct {
 	former      session.ShardID  // the owner before, until it has been told of a renunciation
 	copyTo      session.ShardID
 	copyUntil   mono.Time
+	voiceAt     mono.Time // when voice last came for it
 	pageAt      mono.Time // the earliest for its next page
 }
 

@@ -132,6 +132,9 @@ func (p *Path) Flush() mono.Time {
 	return next
 }
 
+// Resend is leg.Links.Resend.
+func (p *Path) Resend() bool { return p.links.Resend() }
+
 // DatagramsSent returns how many have gone to phones.
 func (p *Path) DatagramsSent() uint64 { return p.writer.Datagrams }
 

@@ -44,6 +44,7 @@ type Links struct {
 	Local func(from session.NodeID, f frame.Frame)
 
 	header [frame.MaxHeader]byte
+	kept   Ring              // see resend.go
 	shards []session.ShardID // ever kept
 	users  map[session.ShardID]int
 	warmAt mono.Time

@@ -46,7 +46,7 @@ func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 			return false
 		}
 	case p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard():
-		p.links.Send(p.links.Pick(known.shard, known.address, 0, f.Leg), f)
+		p.sendOnBoard(p.links.Pick(known.shard, known.address, 0, f.Leg), f, areOne(f.Replicas))
 	default:
 		known.servedAt = 0
 		p.seek(b, f)
@@ -57,6 +57,16 @@ func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 	p.takeShortcuts(known, f)
 	return false
 }
+
+// sendOnBoard sends a packet to another replica of this core. alone says that its other leg may not go elsewhere.
+func (p *Path) sendOnBoard(to session.NodeID, f *frame.Frame, alone bool) {
+	if p.links.Send(to, f) && alone && f.Packet.Class == frame.Voice && !f.Packet.Note() {
+		p.links.KeepCopy(to, f)
+	}
+}
+
+// areOne is also true of replicas that are not known.
+func areOne(r session.Replicas) bool { return r.Of(0) == r.Of(1) }
 
 // answerTo returns a Found for the sender of a packet.
 func answerTo(f *frame.Frame) frame.Frame {
@@ -137,7 +147,7 @@ func (p *Path) offer(to *bearer, f *frame.Frame) session.Phase {
 	down := frame.Frame{Kind: frame.Downlink, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
 	switch to.Phase {
 	case session.Serving:
-		p.links.Send(p.receivingReplica(to, f), &down)
+		p.sendOnBoard(p.receivingReplica(to, f), &down, areOne(f.Replicas) || areOne(p.replicasOf(to)))
 		if p.awaitsPhone(to) { // it may be elsewhere by now
 			return session.Staged
 		}

@@ -8,6 +8,9 @@ const DropsAfter = 300 * time.Millisecond
 // InCallFor is how long after its last voice frame a phone counts as in a call. A caller who pauses sends one every 160 ms.
 const InCallFor = 200 * time.Millisecond
 
+// PausedAfter is how long a direction of a call has had no frame when it counts as paused. That allows for one which only the slower leg brings.
+const PausedAfter = 42 * time.Millisecond
+
 // Symptom is what the witness of a call's silence saw of its cause.
 type Symptom uint8
 

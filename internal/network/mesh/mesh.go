@@ -112,6 +112,7 @@ type Mesh struct {
 	full             bool
 	steal            mono.Steal
 	leftAsSlow       bool // see ShouldBeLeft
+	rechosen         bool // see Rechosen
 	ready            bool
 	announced        bool      // the readiness that peers are being told
 	unsureUntil      mono.Time // see longStall

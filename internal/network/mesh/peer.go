@@ -264,8 +264,15 @@ func (m *Mesh) Reachable(id session.NodeID) bool {
 	return id == m.self || p != nil && p.up
 }
 
+// Rechosen reports whether any node may have ceased to be Usable since it was last called.
+func (m *Mesh) Rechosen() (was bool) {
+	was, m.rechosen = m.rechosen, false
+	return was
+}
+
 // choose works out Pick's answers for a shard whose replicas have changed.
 func (m *Mesh) choose(s *shard) {
+	m.rechosen = true
 	s.joined |= s.reached()
 	var latest mono.Time
 	for _, p := range s.peers[:s.replicas] {

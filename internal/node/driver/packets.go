@@ -188,6 +188,9 @@ func (l *PacketLoop) flush() mono.Time {
 	l.mesh.SetLevel(uint8(l.governor.Level()))
 	l.mesh.SetReady(l.path.Forwarding())
 	next := min(l.sendRelays(), l.path.Flush(), l.mesh.Flush(l.now))
+	if l.mesh.Rechosen() && l.path.Resend() {
+		next = l.now
+	}
 	if l.clock().Sub(l.now) > triage.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
 		l.mesh.Discarded(l.now)
