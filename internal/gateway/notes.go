@@ -11,7 +11,11 @@ import (
 func (g *Gateway) sendNote(to frame.Incarnation, p *phone, far session.Address, leg session.Leg, body wire.Coder) {
 	f := frame.Frame{Kind: frame.Inbound, Leg: leg, Logged: g.logged(), Origin: frame.Origin{ID: p.origin}, Packet: frame.PackNote(g.packed[:], far, p.address, to, body)}
 	anchor := g.anchorFor(p, g.links.Topology.AnchorOf(p.address), &f.Packet)
-	g.links.Send(g.links.Pick(anchor, p.address, 0, leg), &f)
+	if _, isAck := body.(*frame.Answer); isAck && p.owed.voice {
+		g.links.SendWithVoice(g.links.Pick(anchor, p.address, 0, leg), &f)
+	} else {
+		g.links.Send(g.links.Pick(anchor, p.address, 0, leg), &f)
+	}
 }
 
 // takeNote takes a note from a phone, or in its name.

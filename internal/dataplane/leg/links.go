@@ -136,6 +136,15 @@ func (l *Links) Send(to session.NodeID, f *frame.Frame) bool { return l.SendBy(f
 
 // SendBy sends a frame by the route of either leg.
 func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) bool {
+	return l.send(route, to, f, f.Packet.Class == frame.Voice || f.Packet.Bytes == nil)
+}
+
+// SendWithVoice is Send for a note about a call. It shares a datagram with voice, which is going that way anyway.
+func (l *Links) SendWithVoice(to session.NodeID, f *frame.Frame) bool {
+	return l.send(f.Leg, to, f, true)
+}
+
+func (l *Links) send(route session.Leg, to session.NodeID, f *frame.Frame, voice bool) bool {
 	rank := triage.RankOf(&f.Packet, f.Leg)
 	switch {
 	case rank < l.levelOf(to):
@@ -145,7 +154,7 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) boo
 		l.Local(to, *f)
 	default:
 		header, rest := f.Split(l.header[:])
-		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil, Rank: uint8(rank), Copy: l.Copying}
+		c := session.Carriage{Route: route, Voice: voice, Rank: uint8(rank), Copy: l.Copying}
 		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(rest))
 		if room == nil {
 			return l.shed(rank)
