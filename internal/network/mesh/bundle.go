@@ -62,15 +62,16 @@ type run struct {
 	size           int // the largest of the last turn's, or zero if it had too few for padding to be worth its bytes
 }
 
-const leastRun = 4
+// A run is worth padding from leastRun datagrams, and from leastRoomyRun where the bytes are to spare.
+const leastRun, leastRoomyRun = 4, 2
 
 // pad gives a bundle that is full the size of its run.
-func (b *bundle) pad(now mono.Time) {
+func (b *bundle) pad(now mono.Time, t *table) {
 	r := &b.run
 	if r.at != now {
 		last := *r
 		*r = (run{at: now})
-		if last.count >= leastRun {
+		if last.count >= leastRun || last.count >= leastRoomyRun && t.sparesBytes(now) {
 			r.size = last.largest
 		}
 	}
@@ -197,7 +198,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		p.addReport(now, r, b, m.troubles(now), m.roomFor(now, p))
 	}
 	if b.full {
-		b.pad(now)
+		b.pad(now, &p.table)
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
@@ -235,7 +236,7 @@ func (m *Mesh) transmitPadding(now mono.Time, p *peer, like *bundle) {
 // to arrive, so it can say nothing of either route, and both are probed.
 func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	if b.full {
-		b.pad(now)
+		b.pad(now, &p.table)
 	}
 	sealed := m.seal(now, p, class(m.markFor(now, p, p.table.primary, b.mark)), flagStray, 0, b.plain[:plainHeader+b.size])
 	m.courier.send(p.id, p.table.primary.via, sealed)

@@ -51,7 +51,7 @@ func (m *Mesh) transmitKept(now mono.Time, p *peer, b *bundle) bool {
 		return false
 	}
 	if b.full {
-		b.pad(now)
+		b.pad(now, t)
 	}
 	var room []byte
 	if last := len(s.spare) - 1; last >= 0 {

@@ -268,6 +268,11 @@ func (t *table) roomy() bool {
 	return t.gate.state == open && !cmp.Or(t.alternate, t.primary).delay.swells()
 }
 
+// sparesBytes reports whether no route has lately shown any want of room.
+func (t *table) sparesBytes(now mono.Time) bool {
+	return t.roomy() && t.throttle == nil && !t.primary.wasThin(now) && (t.alternate == nil || !t.alternate.wasThin(now))
+}
+
 // keepReserves probes the routes that a datagram of frames by r, if by any, has passed over, so that a fault
 // of one is known as soon as a fault of r. Where there is no room for leg 1, it does so seldom.
 func (t *table) keepReserves(now mono.Time, r *route) {
