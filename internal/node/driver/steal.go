@@ -31,7 +31,8 @@ func (l *PacketLoop) measureSteal(wokeAt mono.Time, datagrams []udp.Datagram) {
 
 // shareSteal tells the mesh and the control loop.
 func (l *PacketLoop) shareSteal() {
-	l.mesh.SetSteal(l.steal.meter.Steal())
+	l.pace.steal = l.steal.meter.Steal()
+	l.mesh.SetSteal(l.pace.steal)
 	for replica := range l.replicas {
 		l.steal.replicas[replica].Store(uint32(l.mesh.Steal(l.self.Shard().Node(replica))))
 	}
