@@ -29,10 +29,10 @@ func TestIdleMovesShareTheirDatagramsToTheHome(t *testing.T) {
 	}}}, federation.Access{}, nil)
 }
 
-// slowHome has the ground's control loop rest for so long after each turn.
-func (r *rig) slowHome(rest time.Duration) {
+// slowNode has a node's control loop rest for so long after each turn.
+func (r *rig) slowNode(slow session.NodeID, rest time.Duration) {
 	r.Pause = func(id session.NodeID) time.Duration {
-		if id == federationtest.Ground {
+		if id == slow {
 			return rest
 		}
 		return 0
@@ -57,14 +57,14 @@ func TestASlowHomeIsGivenNoMoreWorkThanAQuickOne(t *testing.T) {
 			crowd := r.sleepers(1500, 7)
 			r.announce(r.a, r.b, 7, 2*second, second)
 			r.wait(2 * second)
-			r.slowHome(400 * ms)
+			r.slowNode(federationtest.Ground, 400 * ms)
 			r.requireMovedOnce(crowd, 6*second, len(crowd)*11/10)
 		}},
 		{"it stalls for longer than a gNB would wait", func(r *rig) {
 			crowd := r.sleepers(20, 7)
 			r.announce(r.a, r.b, 7, 2*second, second)
 			r.wait(2 * second)
-			r.slowHome(8 * second)
+			r.slowNode(federationtest.Ground, 8 * second)
 			r.wait(2 * second)
 			r.Pause = nil
 			for _, p := range crowd[:10] {
@@ -82,10 +82,9 @@ func TestASlowHomeIsGivenNoMoreWorkThanAQuickOne(t *testing.T) {
 		}},
 		{"its grants are late at the target's core", func(r *rig) {
 			crowd := r.sleepers(20, 7)
-			ground, core := r.Topology.Node(federationtest.Ground).Address, r.Topology.Node(federationtest.Other).Address
-			r.Drop = func(from, to netip.AddrPort) bool { return from == ground && to == core }
+			r.slowNode(federationtest.Other, 3*second)
 			r.announce(r.a, r.b, 7, second, second)
-			r.After(3*second, func() { r.Drop = nil })
+			r.After(second, func() { r.Pause = nil })
 			r.requireMovedOnce(crowd, 7*second, len(crowd))
 		}},
 	}, federation.Access{}, nil)
@@ -96,7 +95,7 @@ func TestAMoveThatWaitsForItsHomeBeginsAgainAtATargetThatHasLostItsRecords(t *te
 		crowd := r.sleepers(5, 7)
 		r.announce(r.a, r.b, 7, 2*second, second)
 		r.wait(2 * second)
-		r.slowHome(2 * second)
+		r.slowNode(federationtest.Ground, 2 * second)
 		r.wait(second)
 		r.Pause = nil
 		r.b.kill()
