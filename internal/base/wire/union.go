@@ -53,10 +53,11 @@ func (u *Union) Append(buf []byte, v Coder) []byte { return u.AppendAs(0, buf, v
 
 // AppendAs is Append without the fields that came after a format: see Codec.Since.
 func (u *Union) AppendAs(format uint8, buf []byte, v Coder) []byte {
-	c := borrow(Codec{buf: append(buf, u.tag(v)), format: format})
+	c := borrowWriter(buf)
 	defer giveBack(c)
-	v.Code(c)
-	return c.buf
+	c.buf, c.format = append(c.buf, u.tag(v)), format
+	v.Code(&c.Codec)
+	return c.written()
 }
 
 // Read returns the next value, or nil at the end of the input or if it is malformed.
@@ -82,5 +83,5 @@ func (u *Union) Read(c *Codec) Coder {
 func (u *Union) Decode(buf []byte) Coder {
 	c := borrow(Reader(buf))
 	defer giveBack(c)
-	return u.Read(c)
+	return u.Read(&c.Codec)
 }

@@ -36,22 +36,44 @@ func Reader(buf []byte) Codec { return Codec{buf: buf, reading: true} }
 
 // Append returns buf followed by the encoding of v.
 func Append(buf []byte, v Coder) []byte {
-	c := borrow(Writer(buf))
+	c := borrowWriter(buf)
 	defer giveBack(c)
-	v.Code(c)
-	return c.buf
+	v.Code(&c.Codec)
+	return c.written()
 }
 
-// A Codec that is passed to an interface's method escapes, so those are pooled.
-var codecs = sync.Pool{New: func() any { return new(Codec) }}
+// borrowed is a Codec from a pool, since one that is passed to an interface's method escapes.
+type borrowed struct {
+	Codec
+	room [512]byte // for a short encoding that has no buffer, which would be allocated anew each time that it doubled
+}
 
-func borrow(start Codec) *Codec {
-	c := codecs.Get().(*Codec)
-	*c = start
+var codecs = sync.Pool{New: func() any { return new(borrowed) }}
+
+func borrow(start Codec) *borrowed {
+	c := codecs.Get().(*borrowed)
+	c.Codec = start
 	return c
 }
 
-func giveBack(c *Codec) {
+// borrowWriter takes a buffer that has no room beyond a format's byte or two for none.
+func borrowWriter(buf []byte) *borrowed {
+	c := borrow(Writer(buf))
+	if cap(buf) <= 2 {
+		c.buf = append(c.room[:0], buf...)
+	}
+	return c
+}
+
+// written returns what a writer has, in memory that is not the pool's.
+func (c *borrowed) written() []byte {
+	if cap(c.buf) > 0 && &c.buf[:1][0] == &c.room[0] {
+		return append([]byte(nil), c.buf...)
+	}
+	return c.buf
+}
+
+func giveBack(c *borrowed) {
 	c.buf = nil
 	codecs.Put(c)
 }
@@ -60,7 +82,7 @@ func giveBack(c *Codec) {
 func Decode(buf []byte, v Coder) error {
 	c := borrow(Reader(buf))
 	defer giveBack(c)
-	v.Code(c)
+	v.Code(&c.Codec)
 	if c.More() {
 		c.Fail()
 	}
