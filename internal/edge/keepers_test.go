@@ -178,15 +178,8 @@ func TestAPageCostsAKeeperOneCopy(t *testing.T) {
 	p := r.sleepers(1, 7)[0]
 	keeper := r.under(true).site
 	_, id := r.a.KeyOfFirst()
-	kept, _ := keeper.CopyOf(id)
-	last, copies := slices.Clone(kept), 0
 	r.sendDown(p, p.Address, false)
-	for range 1000 {
-		r.wait(ms)
-		if kept, _ := keeper.CopyOf(id); !bytes.Equal(kept, last) {
-			last, copies = slices.Clone(kept), copies+1
-		}
-	}
+	copies := r.copiesSent(keeper, id)
 	r.require(len(p.down.heard) == 1 && copies == 1, "%d packets have cost %d copies", len(p.down.heard), copies)
 }
 
@@ -435,4 +428,33 @@ func TestAnEdgeThatComesBackEmptyGetsItsUEsThoughItIsTakenOverAtOnce(t *testing.
 		r.Await(10*second, fmt.Sprint("all are rescued, with a takeover after ", after), func() bool { return r.a.Status().Registered == len(crowd) })
 		r.requireKeptAt(r.a1, crowd)
 	}
+}
+
+// copiesSent counts the changes of a session's copy at an edge, for a second.
+func (r *rig) copiesSent(to *site, id session.ID) (copies int) {
+	kept, _ := to.CopyOf(id)
+	last := slices.Clone(kept)
+	for range 1000 {
+		if r.wait(ms); to.Copies() == 0 {
+			continue
+		}
+		if kept, _ := to.CopyOf(id); !bytes.Equal(kept, last) {
+			last, copies = slices.Clone(kept), copies+1
+		}
+	}
+	return copies
+}
+
+func TestTheEdgeThatAUEIsDueAtIsSentTwoCopiesForAPageAndNoneForItsHandover(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.sleepers(1, 7)[0]
+	_, id := r.a.KeyOfFirst()
+	r.announce(r.a, r.b, 7, 20*second, 2*second)
+	r.wait(3 * second)
+	r.sendDown(p, p.Address, false)
+	copies := r.copiesSent(r.b, id)
+	r.require(len(p.down.heard) == 1 && copies == 2, "%d packets have cost %d copies", len(p.down.heard), copies)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	copies = r.copiesSent(r.b, id)
+	r.require(p.Handovers == 1 && copies == 0, "%d handovers have cost %d copies", p.Handovers, copies)
 }

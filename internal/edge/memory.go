@@ -24,10 +24,10 @@ type keeper struct {
 	ues         []*ue
 	connections []*connection
 
-	ue, outlined record
-	connection   connectionRecord
-	self         selfRecord // as it was last put
-	coded        []byte
+	ue, outlined    record
+	connection      connectionRecord
+	self            selfRecord // as it was last put
+	coded, scrubbed []byte
 
 	formerTunnels uint64 // the id of the last such record
 }
@@ -120,11 +120,49 @@ var digestSeed = maphash.MakeSeed()
 
 func digestOf(b []byte) digest { return max(digest(maphash.Bytes(digestSeed, b)), 1) }
 
-// digests is those of a UE's record, and of the part of it that another edge has a use for.
+// digests is those of a UE's record, and of the part of it that another edge is sent.
 type digests struct{ whole, shared digest }
 
 func digestsOf(record []byte, sharedBytes int) digests {
 	return digests{digestOf(record), digestOf(record[1:sharedBytes])} // see recordHead
+}
+
+// copied is what a rescue takes from a UE's record. That makes new keys, so it has no use for those of gNBs.
+type copied struct {
+	needed digest
+	trail  trail
+}
+
+// trail changes with each step of a procedure. A rescue works as well if it is a little old.
+type trail struct {
+	uplink, downlink uint32
+	formerTMSI       n2.TMSI
+}
+
+// copiedOf changes the record.
+func (e *Edge) copiedOf(r *record) copied {
+	x, s := &r.context, &r.context.security
+	t := trail{s.uplink, s.downlink, x.formerTMSI}
+	s.uplink, s.downlink, x.formerTMSI, r.formerName = 0, 0, 0, 0
+	s.hop, s.hopsAhead, s.hopsAheadOfXn, s.skipped, s.probes = n2.NextHop{}, 0, 0, 0, 0
+	e.keeper.scrubbed = wire.Append(e.keeper.scrubbed[:0], r)
+	return copied{digestOf(e.keeper.scrubbed[1:r.sharedBytes]), t}
+}
+
+// remember has the proxy keep a UE's new record, and send it to the standby edge as soon as that needs it.
+func (e *Edge) remember(u *ue, r *record, coded []byte, isShared bool) {
+	last := u.copied
+	if isShared {
+		u.copied = e.copiedOf(r)
+	}
+	switch {
+	case u.copied == last:
+		e.proxy.RememberHere(e.now, u.phone, coded)
+	case u.copied.needed == last.needed:
+		e.proxy.RememberSoon(e.now, u.phone, coded)
+	default:
+		e.proxy.Remember(e.now, u.phone, coded)
+	}
 }
 
 func (e *Edge) keep(u *ue) {
@@ -138,12 +176,8 @@ func (e *Edge) keep(u *ue) {
 	case u.isKeptByProxy():
 		e.describe(r, u)
 		coded, last := e.code(r), u.kept
-		switch u.kept = digestsOf(coded, r.sharedBytes); {
-		case u.kept == last:
-		case u.kept.shared == last.shared:
-			e.proxy.RememberHere(e.now, u.phone, coded)
-		default:
-			e.proxy.Remember(e.now, u.phone, coded)
+		if u.kept = digestsOf(coded, r.sharedBytes); u.kept != last {
+			e.remember(u, r, coded, u.kept.shared != last.shared)
 		}
 	case u.conn == nil && u.ending != nil:
 		e.describe(r, u)

@@ -57,14 +57,14 @@ func TestASlowHomeIsGivenNoMoreWorkThanAQuickOne(t *testing.T) {
 			crowd := r.sleepers(1500, 7)
 			r.announce(r.a, r.b, 7, 2*second, second)
 			r.wait(2 * second)
-			r.slowNode(federationtest.Ground, 400 * ms)
+			r.slowNode(federationtest.Ground, 400*ms)
 			r.requireMovedOnce(crowd, 6*second, len(crowd)*11/10)
 		}},
 		{"it stalls for longer than a gNB would wait", func(r *rig) {
 			crowd := r.sleepers(20, 7)
 			r.announce(r.a, r.b, 7, 2*second, second)
 			r.wait(2 * second)
-			r.slowNode(federationtest.Ground, 8 * second)
+			r.slowNode(federationtest.Ground, 8*second)
 			r.wait(2 * second)
 			r.Pause = nil
 			for _, p := range crowd[:10] {
@@ -95,7 +95,7 @@ func TestAMoveThatWaitsForItsHomeBeginsAgainAtATargetThatHasLostItsRecords(t *te
 		crowd := r.sleepers(5, 7)
 		r.announce(r.a, r.b, 7, 2*second, second)
 		r.wait(2 * second)
-		r.slowNode(federationtest.Ground, 2 * second)
+		r.slowNode(federationtest.Ground, 2*second)
 		r.wait(second)
 		r.Pause = nil
 		r.b.kill()

@@ -106,6 +106,7 @@ type ue struct {
 	counted census  // its part of the edge's
 	touched bool    // its record may have changed
 	kept    digests // of the last that the proxy was given
+	copied  copied  // likewise
 	keptAs  n2.TMSI // the id of its record of kind Dismissed, or zero
 	window  window  // by which it has to leave
 

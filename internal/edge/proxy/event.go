@@ -221,8 +221,12 @@ func (p observer) Outdated(i phone.Index) {
 	u := p.ues[i]
 	state := p.checkpoint(u)
 	p.keepState(u, state)
-	p.refreshTarget(u, state)
-	if !u.gathersCheckpoint(state) && p.standbyTakes(u) {
+	copies := !u.gathersCheckpoint(state) && p.standbyTakes(u)
+	if copies || u.refreshesTarget() {
+		state = p.forAnotherEdge(u, state)
+	}
+	p.refreshAs(0, u, state)
+	if copies {
 		p.sendStandby(u, state)
 	}
 }

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
@@ -64,15 +66,27 @@ func (a *attempt) code(c *wire.Codec) {
 func (p *Proxy) Remember(now mono.Time, id UE, data []byte) {
 	p.RememberHere(now, id, data)
 	if u := p.at(now, id); u != nil && !p.gathers(u) && p.standbyTakes(u) {
-		p.sendStandby(u, p.recentCheckpoint(u))
+		p.sendStandby(u, p.recentCheckpoint(u, preparePatience)) // a slow link could make a new one as old
 	}
 }
 
-// recentCheckpoint returns the one in the records, unless that is older than a slow link could have made a new one. To take
-// one costs as much as the rest of a NAS procedure.
-func (p *Proxy) recentCheckpoint(u *ue) []byte {
+// RememberSoon is Remember for a change that a rescue can do without for a while.
+func (p *Proxy) RememberSoon(now mono.Time, id UE, data []byte) {
+	if u := p.at(now, id); u == nil || !u.standsBy {
+		p.Remember(now, id, data)
+	} else if p.RememberHere(now, id, data); u.standbyAt == 0 {
+		u.standbyAt = p.wake(u, gatherFor)
+	}
+}
+
+// recentCheckpoint returns one for another edge. That is the one in the records, if it is no older than that. To take one costs as
+// much as the rest of a NAS procedure.
+func (p *Proxy) recentCheckpoint(u *ue, age time.Duration) []byte {
+	if p.beam.HasUnproven(u.id.index()) {
+		return p.beam.ProvenCheckpoint(u.id.index())
+	}
 	var r stateRecord
-	if wire.Decode(p.records.Get(records.Checkpoint, u.id.serial()), &r) == nil && p.now.Sub(p.records.Clock().Recall(r.takenAt)) < preparePatience {
+	if wire.Decode(p.records.Get(records.Checkpoint, u.id.serial()), &r) == nil && p.now.Sub(p.records.Clock().Recall(r.takenAt)) <= age {
 		return r.state
 	}
 	return p.checkpoint(u)

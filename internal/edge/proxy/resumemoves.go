@@ -131,7 +131,7 @@ func (p *Proxy) resumeMove(u *ue, r *moveRecord) {
 		if u.frozen {
 			p.beam.Freeze(p.now, u.id.index())
 		}
-		p.refreshAs(p.startedAt, u, p.checkpoint(u)) // it has skipped numbers, and the answer says that the UE has not come
+		p.refreshAs(p.startedAt, u, p.forAnotherEdge(u, p.checkpoint(u))) // it has skipped numbers, and the answer says that the UE has not come
 	default:
 		p.cancel(u)
 	}

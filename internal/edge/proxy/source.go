@@ -159,14 +159,14 @@ func (p *Proxy) Lend(now mono.Time, id UE) bool {
 	return true
 }
 
-// refreshTarget follows each checkpoint. A target that never gets the last state goes on from the latest of these.
-func (p *Proxy) refreshTarget(u *ue, checkpoint []byte) { p.refreshAs(0, u, checkpoint) }
+func (d *departure) refreshesTarget() bool { return d.target != 0 && !d.frozen }
 
+// refreshAs follows each checkpoint. A target that never gets the last state goes on from the latest of these.
 func (p *Proxy) refreshAs(successor mono.Time, u *ue, checkpoint []byte) {
-	if u.target != 0 && !u.frozen && p.neighbour(u.target).hasRoom() && p.unlessTooBig(checkpoint) != nil {
+	if u.refreshesTarget() && p.neighbour(u.target).hasRoom() && p.unlessTooBig(checkpoint) != nil {
 		ceiling, _ := p.beam.Slices(u.id.index())
 		u.inCall = u.inCall || p.beam.HearsVoice(p.now, u.id.index())
-		p.send(u.target, &refresh{refreshed{u.move, ceiling, successor}, p.forAnotherEdge(u, checkpoint)})
+		p.send(u.target, &refresh{refreshed{u.move, ceiling, successor}, checkpoint})
 	}
 }
 

@@ -64,7 +64,7 @@ func (p *Proxy) gathers(u *ue) bool {
 // gathersCheckpoint reports whether a phone's new checkpoint waits for a copy that is about to be sent. One of a new epoch cannot, since
 // the home refuses the last. Any other is taken when half of the numbers that a rescue skips are left, which last far longer than gatherFor.
 func (u *ue) gathersCheckpoint(state []byte) bool {
-	return u.standbyAt != 0 && !u.isDue && u.standsBy && phone.SessionOf(state).Epoch == u.stoodByIn
+	return u.standbyAt != 0 && u.standsBy && phone.SessionOf(state).Epoch == u.stoodByIn
 }
 
 func (p *Proxy) tendStandby(u *ue) {
@@ -78,9 +78,9 @@ func (p *Proxy) refreshStandby(u *ue) {
 	switch {
 	case !p.standbyTakes(u):
 	case u.phase == committing: // its source is about to let it go, so the latest state from there must outlive this edge
-		p.sendStandby(u, p.recentCheckpoint(u))
+		p.sendStandby(u, p.recentCheckpoint(u, preparePatience))
 	default:
-		p.sendStandby(u, p.checkpoint(u))
+		p.sendStandby(u, p.recentCheckpoint(u, 0))
 	}
 }
 
@@ -97,7 +97,6 @@ func (p *Proxy) standbyTakes(u *ue) bool {
 }
 
 func (p *Proxy) sendStandby(u *ue, state []byte) {
-	state = p.forAnotherEdge(u, state)
 	if !u.standsBy {
 		p.keepOwn(u)
 	}

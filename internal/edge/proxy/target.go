@@ -166,12 +166,12 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
 	case *frozen:
 		a.watch.at = 0
-		p.keepOwn(u)
 		if u.phase != departed {
 			p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source})
 		}
 		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State
+			p.keepOwn(u)
 			if a.readyAt != 0 {
 				a.readyAt = a.readyAt.Add(m.Stayed)
 			}
