@@ -228,9 +228,7 @@ func (l *loop) signalPiece(now mono.Time, room int) {
 	l.edge.Yield(room == 0)
 	l.edge.HoldRequests(l.waited >= holdRequestsAfter)
 	if l.takesN2() {
-		if room = l.front.Deliver(now, room*l.edge.Width()) / l.edge.Width(); l.waited >= wakingWaitsAfter {
-			room /= wakingShare
-		}
+		room = l.front.Deliver(now, room*l.edge.Width()) / l.edge.Width()
 		if !l.front.HasUrgent() {
 			l.edge.HeardN2(l.n2ReadAt)
 		}

@@ -13,7 +13,7 @@ import (
 //
 //  1. While a turn's packets take yieldAfter, other signalling gets only a share of the time. That grows with the wait of its oldest
 //     message or timer, from leastPercent to mostPercent, since a UE that is left under a setting satellite loses more than some frames.
-//     One that is waking does not, so those get one part in wakingShare of that while packets have waited wakingWaitsAfter.
+//     One that is waking does not, so those get only what the rest leaves of that share.
 //  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core,
 //     which are a quarter of their cost. Half that share is enough while signalling has been behind for laggingAfter.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
@@ -23,8 +23,6 @@ const (
 	leastPercent, mostPercent = 12, 75
 	waitPerPercent            = 20 * time.Millisecond
 	signalsFor                = 5 * packetsFor
-	wakingWaitsAfter          = 20 * time.Millisecond
-	wakingShare               = 8
 	laggingAfter              = 200 * time.Millisecond
 	shareOver                 = 100 * time.Millisecond
 	mostPacketsPercent        = 70
