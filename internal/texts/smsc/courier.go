@@ -47,6 +47,8 @@ type courier struct {
 	heard   map[session.ShardID]spell
 	sent    map[text.Party]*sentLetters // until the mailbox is empty: see doubt.go
 	encoded []byte
+	// lastInherited is the highest number that an earlier leader gave a letter.
+	lastInherited uint64
 }
 
 // posted begins a round, unless one is under way.
@@ -80,6 +82,9 @@ func (l *Leader) inherit(p text.Party) {
 	l.prompt(p)
 	if l != nil && l.rounds[p] != nil {
 		l.rounds[p].sentAt = l.now
+		to, _ := l.s.home.Correspondent(p.IMSI())
+		letters := l.s.waitingFor(p)
+		l.noteInherited(p, &to, l.now, letters[len(letters)-1].Number)
 	}
 }
 
@@ -132,18 +137,21 @@ func (l *Leader) deliverSome() {
 // deliver makes one attempt, and returns how many datagrams it took beyond the first.
 func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 	letters := l.s.waitingFor(p)
-	to, _ := l.s.home.Correspondent(p.IMSI())
-	switch replicas := l.t.Replicas(to.Owner); {
+	to := l.recipient(p)
+	switch {
 	case len(letters) == 0 || to.Session == 0 || to.Barred:
 		delete(l.rounds, p)
 		return 0
 	case anyExpired(letters, l.s.clock):
 		l.expire(p)
 		r.tries = 0
-	case replicas == 0:
+	case l.t.Replicas(to.Owner) == 0:
 		l.post.Page(to.Session)
+		if sent := l.sent[p]; sent != nil {
+			sent.edge.lost = to.Relayed
+		}
 	default:
-		node := to.Owner.Node((to.Address.Replicas(replicas).Of(0) + int(r.tries)) % replicas)
+		node := l.replicaFor(&to, int(r.tries))
 		pieces := l.pack(letters)
 		for i := range pieces {
 			l.post.ToCore(node, &text.Deliver{Session: to.Session, Piece: pieces[i], Taken: letters[0].Taken})
@@ -156,6 +164,11 @@ func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 	r.dueAt = l.now.Add(firstRepeat << step)
 	l.repeats[step] = append(l.repeats[step], repeat{p, r.dueAt, to.Owner})
 	return extra
+}
+
+func (l *Leader) replicaFor(to *text.Correspondent, try int) session.NodeID {
+	replicas := l.t.Replicas(to.Owner)
+	return to.Owner.Node((to.Address.Replicas(replicas).Of(0) + try) % replicas)
 }
 
 // pack begins at the head of the mailbox. So a receiver that has a number has had every letter below it that is still to be had.
@@ -176,7 +189,11 @@ func (l *Leader) pack(letters []text.Text) []text.Delivery {
 // expire waits until no delivery of a subscriber's letters is in force, the last leader's included.
 func (l *Leader) expire(p text.Party) {
 	var sentAt mono.Time
-	if l.hasSession(p) {
+	var to text.Correspondent
+	if !p.IsApplication() {
+		to = l.recipient(p)
+	}
+	if to.Session != 0 {
 		sentAt = cmp.Or(l.began, l.now)
 	}
 	if r := l.rounds[p]; r != nil {
@@ -185,19 +202,15 @@ func (l *Leader) expire(p text.Party) {
 	if sentAt != 0 && l.now.Sub(sentAt) < answerWait {
 		return
 	}
-	if through := l.inDoubt(p); through != 0 && l.s.atLevel(level.V7) {
+	mayDoubt := l.s.atLevel(level.V7)
+	if mayDoubt && anyExpired(l.s.waitingFor(p), l.s.clock) && l.awaitsEdge(p, &to) {
+		return
+	}
+	if through := l.inDoubt(p); through != 0 && mayDoubt {
 		l.post.Propose(&text.ExpireInDoubt{Party: p, Through: through})
 	} else {
 		l.post.Propose(&text.Expire{Party: p})
 	}
-}
-
-func (l *Leader) hasSession(p text.Party) bool {
-	if p.IsApplication() {
-		return false
-	}
-	subscriber, _ := l.s.home.Correspondent(p.IMSI())
-	return subscriber.Session != 0
 }
 
 // Progress takes a core's word of how far a standard UE has got with a letter.
@@ -215,6 +228,7 @@ func (l *Leader) Confirm(from session.ShardID, m *text.Confirm) {
 	if m.Proof.Served != from || m.Took.Number > math.MaxInt64 || !l.s.home.Warrants(&m.Proof) {
 		return
 	}
+	l.noteAnswer(p)
 	if m.Took.Number == 0 {
 		l.prompt(p)
 	}

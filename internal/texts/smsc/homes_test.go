@@ -50,8 +50,9 @@ type centre struct {
 	h            *homes
 	has          map[session.IMSI]bool
 	gave         map[session.IMSI]session.ShardID
-	session      session.ID // the one that it holds
-	ended        session.ID // one of which it has the tab
+	session      session.ID         // the one that it holds
+	ended        session.ID         // one of which it has the tab
+	served       text.Correspondent // says where that is
 	billed       []session.Usage
 	verdicts     []text.Saved
 	minutes      uint64
@@ -82,7 +83,9 @@ func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 }
 
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
-	return text.Correspondent{Number: text.Address(i.String() + c.suffix), Session: c.session, Realm: 1, Barred: c.barred}, c.has[i]
+	to := c.served
+	to.Number, to.Session, to.Realm, to.Barred = text.Address(i.String()+c.suffix), c.session, 1, c.barred
+	return to, c.has[i]
 }
 
 func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {

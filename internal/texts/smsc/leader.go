@@ -53,7 +53,7 @@ type Leader struct {
 func NewLeader(s *State, post Post, first uint64) *Leader {
 	s.leader = &Leader{
 		s: s, post: post,
-		courier:   courier{rounds: map[text.Party]*round{}, heard: map[session.ShardID]spell{}, sent: map[text.Party]*sentLetters{}},
+		courier:   courier{rounds: map[text.Party]*round{}, heard: map[session.ShardID]spell{}, sent: map[text.Party]*sentLetters{}, lastInherited: s.serial},
 		inquiries: inquiries{last: first, sought: map[text.Address]bool{}, known: map[text.Address]session.ShardID{}},
 	}
 	return s.leader

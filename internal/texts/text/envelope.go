@@ -351,4 +351,6 @@ type Correspondent struct {
 	Session session.ID
 	Address session.Address
 	Owner   session.ShardID
+	Relayed bool               // an edge speaks for its phone
+	Formers [3]session.ShardID // its last owners before that one. Some may be zero.
 }
