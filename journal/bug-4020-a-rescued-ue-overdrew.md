@@ -17,9 +17,22 @@ In the edge's rig a steady download overdrew by 2,320 to 4,536 bytes in each of 
 
 **Fix.** From level 7 a rescue's hold keeps that difference as it falls, up to what it has given back while the rescuer could spend. Each reading of the owner revises it. The profile says that credit is held, so the edge keeps the PDU session at the end, and a phone that is told of more spend reports that. `spec/rescuers.pml` is the model.
 
-**Cost.** Six more fields in a hold. Such a UE's last few kB come after a pause of a report or two.
+**Cost.** Four more fields in a hold. Such a UE's last few kB come after a pause of a report or two.
 
-**A wrong guess.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. So a reading can repeat the home's word beside counts from before the phone heard it. That was first set aside as too narrow a race. It is the usual order at the end of the credit, where the core runs dry and saves a reading at once: 2 of 90 seeded runs overdrew, by 130 and 218 bytes. The hold now falls only when the phone has stopped, or once a smaller difference has stood for 15 s. The model does not have that. A second reader gave it the core's figure, and Spin then broke `never_overspent`. The 15 s close that only if the next reading comes in time, so it is a known issue.
+**A wrong guess.** A core's reading states the greater of the phone's figure and the home's, where the model has only the phone's. So a reading can repeat the home's word beside counts from before the phone heard it. That was first set aside as too narrow a race. It is the usual order at the end of the credit, where the core runs dry and saves a reading at once: 2 of 90 seeded runs overdrew, by 130 and 218 bytes. The hold now falls only when the phone has stopped, or once a smaller difference has stood for 15 s. The model does not have that. A second reader gave it the core's figure, and Spin then broke `never_overspent`. The 15 s closed that only if the next reading came in time.
+
+## The 15 s are gone
+
+A model developer of bills gave the model the core's figure, and the reading of a phone that has stopped, and tried these in it:
+
+| option | verdict |
+|---|---|
+| No timer: the untold bytes fall only when the phone has stopped | Spin breaks `never_overspent`. A repeated figure can hide the gap before the hold has fallen, so the 15 s had that hole too. |
+| A reading carries the phone's own figure beside its core's | Exact, but a new field from the meter through a log and a stream. Only reasoned. |
+| The home believes only a figure above all that it has told | Spin breaks it. The allowance fell back to one at which the phone had once stopped, and that old word passed for new. |
+| **That, and the untold bytes rise only as the rest of the hold falls** | It holds. The allowance then never falls for their sake. |
+
+**Cost.** None: a hold has two fields fewer, and gives back at the first reading that is the phone's own. `TestARescuerIsNotTakenToKnowWhatOnlyItsCoreHasRepeated` fails with the timer.
 
 ## A gateway's count passed for the rescuer's packets (4197)
 

@@ -417,7 +417,7 @@ func (hs *holds) running(h *hold) bool {
 	if h.beats < holdBeats {
 		return h.wakes != 0 || hs.awaitedOwner(h) == 0 || hs.lapsed(h)
 	}
-	return h.isEmpty() || h.untold.isFalling() || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
+	return h.isEmpty() || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
 }
 
 // beatHolds gives back what is due.
@@ -437,7 +437,6 @@ func (hs *holds) beatHold(h *hold) bool {
 }
 
 func (hs *holds) step(h *hold) {
-	h.untold.beat()
 	switch {
 	case hs.lapsed(h):
 		h.beats, h.guess, h.spend, h.edges, h.untold = holdBeats, 0, 0, nil, untold{}

@@ -19,6 +19,7 @@ type profiles struct {
 	plans       *plans
 	bundles     *bundles
 	anyPending  func(*subscriber) bool // of its holds
+	tellSpend   func(*subscriber) session.Spend
 	remainder   func(*subscriber) session.Remainder
 	withdrawn   func(*liveSession) []session.Grant
 
@@ -101,7 +102,7 @@ func (pr *profiles) feedProfile(sub *subscriber) {
 }
 
 func (pr *profiles) feedProfileTo(core session.ShardID, sub *subscriber) {
-	pr.feeds.feed(core, &peer.Update{ID: sub.latest, Profile: pr.of(sub), Spent: sub.spend()}, true)
+	pr.feeds.feed(core, &peer.Update{ID: sub.latest, Profile: pr.of(sub), Spent: pr.tellSpend(sub)}, true)
 }
 
 // coresWithProfile returns the owner and the grantees of a subscriber's session, with a zero for each that it lacks.

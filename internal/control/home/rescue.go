@@ -51,7 +51,7 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	hs.revise(h, func() {
 		h.guess += left + h.untold.bytes
 		if hs.AtLevel(level.V7) {
-			h.untold = untold{tracked: true, stated: sub.spend().Bytes}
+			h.untold = untold{tracked: true, stated: sub.spend().Bytes, told: sub.spend().Bytes}
 		}
 		h.wakes, h.minute, h.beats = l.secrets.rescued, hs.minute, 0
 	})

@@ -85,6 +85,7 @@ func (s *State) makeParts(streams *stream.Set) {
 	s.profiles = &profiles{
 		withdrawn:  func(l *liveSession) []session.Grant { return s.Addresses.withdrawn(l) },
 		anyPending: func(sub *subscriber) bool { return s.Holds.anyPending(sub) },
+		tellSpend:  func(sub *subscriber) session.Spend { return s.Holds.tellSpend(sub) },
 		remainder:  func(sub *subscriber) session.Remainder { return s.Holds.remainder(sub) },
 		env:        &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, plans: s.Plans, bundles: s.bundles,
 	}

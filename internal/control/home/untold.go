@@ -13,55 +13,45 @@ import (
 // Otherwise it goes on short, by up to those bytes. So as a rescue's hold falls, it keeps whatever the home knows to be spent and the
 // phone has not stated, until a reading shows that the phone has caught up. spec/rescuers.pml is the model.
 
-// untold is that part of a rescue's hold. Its bytes are billed already.
+// untold is that part of a rescue's hold. Its bytes are billed already. They rise only as the rest falls, so the allowance never returns
+// to one at which the phone has stopped.
 type untold struct {
 	tracked bool   // from level 7
 	stated  uint64 // the least that the rescuer takes its spend to be
-	most    uint64 // by how much the hold has fallen while the rescuer could spend
-	bytes   uint64
-	// A reading can repeat the home's own figure beside counts from before the phone heard it. So bytes falls only to a gap
-	// that has stood for holdBeats, which is longer than the next reading takes.
-	gap   uint64
-	beats uint8
+	// told is the highest spend that a core has been fed. A reading can repeat that beside counts from before the phone heard it.
+	told  uint64
+	bytes uint64
 }
 
 func (u *untold) code(c *wire.Codec) {
 	c.Bool(&u.tracked)
 	wire.Int(c, &u.stated)
-	wire.Int(c, &u.most)
+	wire.Int(c, &u.told)
 	wire.Int(c, &u.bytes)
-	wire.Int(c, &u.gap)
-	wire.Int(c, &u.beats)
 }
 
-func (u *untold) follow(sub *subscriber) {
+// gap returns the most that the rescuer's spend can lack.
+func (u *untold) gap(sub *subscriber) uint64 {
 	spend := sub.spend().Bytes
-	gap := min(spend-min(spend, u.stated), u.most)
-	if gap < u.gap || gap >= u.bytes {
-		u.beats = 0
-	}
-	u.gap, u.bytes = gap, max(u.bytes, gap)
-}
-
-func (u *untold) isFalling() bool { return u.gap < u.bytes }
-
-func (u *untold) beat() {
-	if !u.isFalling() {
-		return
-	}
-	if u.beats++; u.beats == holdBeats {
-		u.bytes, u.beats = u.gap, 0
-	}
+	return spend - min(spend, u.stated)
 }
 
 // fell precedes the profile that gives back so many bytes of the hold.
 func (u *untold) fell(sub *subscriber, bytes uint64) {
-	if sub.allowed() <= u.stated && u.most == 0 { // that profile has the whole spend
+	if sub.allowed() <= u.stated && u.bytes == 0 { // that profile has the whole spend
 		u.stated = sub.spend().Bytes
 		return
 	}
-	u.most += bytes
-	u.follow(sub)
+	u.bytes = min(u.gap(sub), u.bytes+bytes)
+}
+
+// tellSpend returns a subscriber's spend, for a core.
+func (hs *holds) tellSpend(sub *subscriber) session.Spend {
+	spend := sub.spend()
+	if h := hs.byRescue[sub.latest]; h != nil && h.untold.tracked {
+		h.untold.told = spend.Bytes
+	}
+	return spend
 }
 
 // noteStated follows a reading of a session's owner. Each has a figure of the downlink, and a bare spend has none.
@@ -71,12 +61,14 @@ func (hs *holds) noteStated(sub *subscriber, c *peer.Counts) {
 		return
 	}
 	hs.revise(h, func() {
-		if c.Spent.CreditVersion == h.credit && c.Spent.ShortOf == sub.allowed() { // it waits for the next profile, which has the whole spend
-			h.untold = untold{tracked: true, stated: sub.spend().Bytes}
-			return
+		u := &h.untold
+		switch figure := c.Spent.Under(h.credit); {
+		case c.Spent.CreditVersion == h.credit && c.Spent.ShortOf == sub.allowed(): // it waits for the next profile, which has the whole spend
+			u.stated = sub.spend().Bytes
+		case figure > u.told:
+			u.stated = max(u.stated, figure)
 		}
-		h.untold.stated = max(h.untold.stated, c.Spent.Under(h.credit))
-		h.untold.follow(sub)
+		u.bytes = min(u.bytes, u.gap(sub))
 	})
 }
 
