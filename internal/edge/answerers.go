@@ -24,6 +24,8 @@ const (
 
 	isUp      = 1 // its path, though rounds may be in doubt
 	isLimited = 2 // its answers are
+	// Above those are its lastRequests.
+	lastRequestsShift = 2
 )
 
 // entryFor returns the start of the record that a gNB would have now. It is never zero.
@@ -54,6 +56,7 @@ func (a answerers) put(g *gnb, entry uint64) {
 	if p.isInDoubt() {
 		binary.BigEndian.PutUint64(record[25:], p.Asked+1-p.Settled)
 	}
+	record[flagsAt] = byte(p.lastRequests()) << lastRequestsShift
 	if !p.down {
 		record[flagsAt] |= isUp
 	}
@@ -91,7 +94,11 @@ func (a answerers) recall(g *gnb) (doubted uint64, wasDown bool) {
 	if record[flagsAt]&isLimited != 0 { // so that this process's first trial finds that too
 		p.limit.nextTrial = longTrial
 	}
-	return binary.BigEndian.Uint64(record[25:]), record[flagsAt]&isUp == 0
+	doubted = binary.BigEndian.Uint64(record[25:])
+	if last := uint64(record[flagsAt] >> lastRequestsShift); last > 0 {
+		doubted = max(doubted, last+1)
+	}
+	return doubted, record[flagsAt]&isUp == 0
 }
 
 // settledAt returns how many rounds have been settled at each gNB of which something holds.

@@ -13,8 +13,8 @@ import (
 
 // What a successor makes of the rounds that its predecessor had not settled. See path.go for rounds.
 //
-// If more than mayBeUnsent requests were unsettled, the gNB's record says so. The successor then awaits the same answers, and its own
-// prove nothing of those rounds. Otherwise the packets count as sent just now.
+// The gNB's record says how many requests were unsettled, and the successor awaits the same answers. Its own request stands in for the
+// first that has none, and proves no later round: see roundsExcused.
 
 // mayBeUnsent is how many of a process's last requests may not have left, or have been answered while nobody read N3.
 const mayBeUnsent = 3
@@ -37,7 +37,7 @@ func (l *lostRounds) has(round uint64) bool {
 	return slices.ContainsFunc(l[:], func(s span) bool { return s.after < round && round <= s.upTo })
 }
 
-// isInDoubt reports whether a successor is to await the answers that this process does.
+// isInDoubt reports whether more is unsettled than a death alone explains.
 func (p *path) isInDoubt() bool {
 	return p.owes() && (p.down || p.Asked > p.Settled+mayBeUnsent) || p.Settled < p.doubted
 }
@@ -56,10 +56,32 @@ func (e *Edge) resumeDoubt(g *gnb, unanswered uint64, wasDown bool) {
 
 // skippedBetween returns how many requests between two rounds the gNB has not answered, as far as the edge can know.
 func (p *path) skippedBetween(earlier, later uint64) uint64 {
-	if earlier > 0 && later <= p.doubted && earlier+1+mayBeUnsent >= p.doubted {
+	if p.diedBetween(earlier, later) {
 		return 0
 	}
 	return later - 1 - min(earlier, later-1)
+}
+
+// diedBetween reports whether there are requests between two rounds, and an earlier process's death explains why none was answered.
+func (p *path) diedBetween(earlier, later uint64) bool {
+	return earlier+1 < later && later <= p.doubted && earlier+1+mayBeUnsent >= p.doubted && (earlier > 0 || !p.down)
+}
+
+// roundsExcused returns how many rounds after the last answer a successor bills with none. The next request may never have left. If it did, and nobody
+// was reading, its answer is lost too.
+func (e *Edge) roundsExcused() uint64 {
+	if e.missedN3 {
+		return 2
+	}
+	return 1
+}
+
+// lastRequests returns how many are unsettled, if a death would explain that.
+func (p *path) lastRequests() uint64 {
+	if p.down || p.Asked > p.Settled+mayBeUnsent {
+		return 0
+	}
+	return p.Asked - min(p.Asked, p.Settled)
 }
 
 // reopenPath is a phone.Reopen.

@@ -310,6 +310,9 @@ func (e *Edge) settlePath(g *gnb) {
 		if lost && p.limit.isUndecided() {
 			break
 		}
+		if p.diedBetween(p.answeredIn, a.round) {
+			p.Settled, lost = max(p.Settled, p.answeredIn+e.roundsExcused()), true
+		}
 		if lost {
 			e.writeOff(g, a.round)
 		}
