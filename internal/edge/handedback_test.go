@@ -267,15 +267,15 @@ func TestABufferThatIsStillCrossingReachesItsUE(t *testing.T) {
 	}
 }
 
-// Bug 4110. The edge wakes, and another has rescued the UE meanwhile, which it has yet to hear.
-func TestAnEdgeThatHasStalledForASecondDropsTheDownlinkThatHasWaited(t *testing.T) {
-	for stall, delivered := range map[time.Duration]int{600 * ms: 2, 1100 * ms: 0} {
+// Bugs 4110 and 4400. The edge wakes, and another has rescued the UE meanwhile, which it has yet to hear.
+func TestAnEdgeThatHasStalledForTooLongForACallDropsTheDownlinkThatHasWaited(t *testing.T) {
+	for stall, delivered := range map[time.Duration]int{280 * ms: 2, 600 * ms: 0, 1100 * ms: 0} {
 		r := newRig(t, federation.Access{}, nil)
 		p := r.served(r.a1)
 		r.ping(p)
 		r.wait(second)
 		r.a.stall(stall)
-		r.wait(stall - 300*ms)
+		r.wait(stall - 200*ms)
 		r.trickle(p, 20*ms)
 		r.wait(second)
 		r.require(len(p.down.heard) == 1+delivered, "after %v it has sent %d packets", stall, len(p.down.heard)-1)

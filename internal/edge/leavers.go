@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/model/session"
 )
 
 // A source learns on N2 that a UE has left, and its target goes on by itself 100 ms after that. An edge that has been paused, or is
@@ -93,9 +94,9 @@ func (l *lane) mindLeavers(now mono.Time) {
 	}
 }
 
-// Any UE may have been rescued from an edge that has been silent for a second, with no word that this one has yet read. So the downlink
-// that has waited through such a stall is dropped, whatever its age. Its calls have dropped already.
-const longStall = UselessAfter * 4 / 5
+// Any UE may have been rescued from an edge that has been silent for a moment, with no word that this one has yet read. So the downlink
+// that has waited through a stall is dropped, whatever its age, unless that was short enough for calls to survive.
+const longStall = session.DropsAfter
 
 // noteStall precedes the reading of a batch.
 func (s *Lanes) noteStall(now mono.Time, batch []udp.Datagram) {
