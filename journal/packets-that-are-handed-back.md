@@ -31,15 +31,21 @@ An earlier patch had shown a packet that was billed and never heard, when a canc
 
 A starved run of `standard-staging` found a fault of the first version: one phone's uplink was 2,200 bytes short. Its partner's source was paused, the target went on without the last state, and so forgot its senders. It then delivered 25 frames that had come back, and could count them only for their receiver. It now drops those. `TestAPhonesPacketThatComesBackIsDeliveredOnlyIfItsSenderCanBeBilled` shows it.
 
-## A buffer that is lost stays billed (4105, open)
+## A buffer that is lost stays billed (4105, narrowed)
 
-`TestAForwardedBufferThatATakeoverLosesIsNotBilled` shows it, and is expected to fail. These ways out were reasoned, and none was built:
+`TestAForwardedBufferThatATakeoverLosesIsNotBilled` shows it, and is expected to fail. These ways out were first reasoned, and none was built:
 
 | option | why not |
 |---|---|
 | Have the successor send the unsent turn again | It cannot know whether the first piece has left, so the UE would hear that twice. |
 | Take the bytes off the count, as for any unsent packet | The home has the higher reading, and a core never lowers a spend. |
 | Leave as many later bytes uncounted | It needs a debt in the session's state, at every edge and in the path of each packet, and there may be no later bytes. |
+
+A model developer of bills then saw that the second is the third, with no new state. The home keeps the higher reading, so a count that has fallen makes as many later bytes free. Such a packet now has a label, and a mirror that does not know it to have left takes it off the count. Unlike other labelled packets it never expires, and a restart in place still sends it. `TestAUEHasAsManyBytesFreeAsATakeoverHasLostOfItsBuffer` shows that. A sender that repeats the lost packets, as TCP does, makes the bill right.
+
+**Cost.** A buffer leaves in pieces of 32, and the mirror is sent 12 bytes for each packet. The piece in doubt is free too. A prepaid UE's balance is right, but its session cannot spend those bytes, since its core keeps the higher spend.
+
+**Left.** A UE that is sent less than that afterwards, under the same rating, pays for the difference. The home may have exported the record by then, and a record has no negative volume. A resend cannot help: a mirror does not know whether the first piece has left, so the UE would either hear it twice or pay for nothing. So only a credit note in the ledger could end this. What the source drops beyond 64 MiB is unchanged.
 
 ## A buffer that was still crossing (4109)
 

@@ -228,22 +228,40 @@ func TestLossInAFullQueueOnN3IsNotTakenForALimitOnEcho(t *testing.T) {
 	}
 }
 
-// The old gNB has answered for the packets, so a core has been told of them. The target saves the turn that has them, and dies.
-func TestAForwardedBufferThatATakeoverLosesIsNotBilled(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
+// bufferLostInATakeover returns a UE whose old gNB has answered for a buffer, so that a core has been told of it. The target's active member
+// sends one piece of that, and dies.
+func bufferLostInATakeover(t *testing.T, terms admin.Subscriber) (*rig, *phone) {
+	const buffered, piece = 40, 32
+	r := newPairedRig(t, 0)
 	r.forwardData()
-	p := r.served(r.a1)
-	flush := r.buffer(p, r.a1, 5)
+	p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
+	flush := r.buffer(p, r.a1, buffered)
 	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
 	r.a1.wakesAt = r.Now().Add(300 * ms)
 	r.Await(second, "the UE has arrived", func() bool { return p.Cell() == r.b1.GNB })
 	r.wait(50 * ms)
-	r.b.dying = true
+	r.b.turnAt, r.b.pair.diesAfterPiece = r.Now().Add(50*ms), func() bool { return true }
 	flush()
-	r.wait(20 * ms)
-	r.b.kill()
-	r.b.outbox = nonRequests(r.b.outbox)
-	r.b.resume()
+	r.wait(second)
+	r.require(len(p.down.heard) == piece, "the UE has heard %d packets", len(p.down.heard))
+	return r, p
+}
+
+// Bug 4105. The piece that had left is in doubt too.
+func TestAUEHasAsManyBytesFreeAsATakeoverHasLostOfItsBuffer(t *testing.T) {
+	for _, terms := range []admin.Subscriber{{}, {Prepaid: true, BalanceBytes: 1 << 20}} {
+		r, p := bufferLostInATakeover(t, terms)
+		r.trickle(p, second)
+		r.wait(3 * second)
+		billed := r.finalBills()[p.IMSI][1]
+		r.require(len(p.down.heard) == 132 && billed == 100*88, "it pays for %d packets, and has heard %d", billed/88, len(p.down.heard))
+		r.require(!terms.Prepaid || r.atHome(p).BalanceBytes == 1<<20-int64(billed), "its balance is %d", r.atHome(p).BalanceBytes)
+	}
+}
+
+// Nothing more is sent to the UE.
+func TestAForwardedBufferThatATakeoverLosesIsNotBilled(t *testing.T) {
+	r, p := bufferLostInATakeover(t, admin.Subscriber{})
 	known.Bug(t, 4105, r.overbilled(p))
 }
 

@@ -200,7 +200,7 @@ func (p *paired) endTurn() {
 				t.machine.Leaving(o.Turn, pieces.Before())
 				p.lastPiece = nil
 			}
-			if then := p.expires; then != nil && q.label[0] != 0 {
+			if then := p.expires; then != nil && q.label.Expires() {
 				t.machine.Expired(o.Turn, 1)
 				t.expired, p.expires = append(t.expired, q.label), nil
 				then()

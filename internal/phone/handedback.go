@@ -47,6 +47,11 @@ func HandedBackIn(body []byte) (_ *HandedBack, ok bool) {
 	return h, wire.Decode(body[1:], h) == nil && h.Network < session.NetworkCount
 }
 
+// Charges reports whether such a packet is on its phone's bill once it has been sent again.
+func (b *Beam) Charges(i Index, h *HandedBack) bool {
+	return !h.Billed || b.phone(i).exemptionOf(h.From) == session.Charged
+}
+
 // keepHandedBack puts one ahead of the packets that no gNB has had, which are younger.
 func (k *kept) keepHandedBack(body []byte) {
 	at := slices.IndexFunc(k.bodies, func(b []byte) bool { return !isHandedBack(b) })

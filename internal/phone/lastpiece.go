@@ -19,23 +19,35 @@ type Undelivered struct {
 	Paid  bool
 	// MayHaveLeft says that it was of that piece.
 	MayHaveLeft bool
+	// Billed says that it had been handed back, and that a core has been told of it. No core lowers a count, so as many later bytes are free.
+	Billed bool
 }
 
 // TakeBack takes such a packet off the counts and the spend of a phone that has just been restored. It was among the last that
 // the phone took, so it is in the latest counts, and nobody has been told of it. If it may have left, SettleLastPiece must follow.
 func (b *Beam) TakeBack(i Index, packet Undelivered) {
 	p := b.phone(i)
-	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
-		p.takeBack(n, packet)
+	if p.flows == nil {
+		return
 	}
-	if receipt := p.latestReceiptFrom(packet.From); receipt.reading() >= packet.Bytes {
-		p.takeBack(receipt, packet)
+	if packet.Paid {
+		p.takeBack(p.flows.received, packet)
 	}
+	p.takeBack(p.latestReceiptFrom(packet.From), packet)
 }
 
-// takeBack takes it off a count's latest rises too, so that no write-off takes it off again.
+// takeBack takes it off a count, which may be nil, and off its latest rises, so that no write-off takes it off again.
 func (p *phone) takeBack(n *count, packet Undelivered) {
 	u, bytes := &p.relayed.unproven, packet.Bytes
+	if n.reading() < bytes {
+		return
+	}
+	if packet.Billed { // it is in no rise
+		if p.proven(n).Bytes >= bytes {
+			p.uncount(n, bytes)
+		}
+		return
+	}
 	u.noteUnsent(n, bytes) // a last state may have listed them
 	for i := range slices.Backward(u.rises) {
 		if r := &u.rises[i]; r.count == n && r.path != u.lastPiece {

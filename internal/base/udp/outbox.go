@@ -20,6 +20,12 @@ type Memory interface {
 // Label is its sender's note on a datagram, for the next process.
 type Label [2]uint64
 
+// Lasting, in a Label's first word, says that its datagram is better late than never.
+const Lasting = 1 << 35
+
+// Expires reports whether the datagram is dropped if it has waited too long.
+func (l Label) Expires() bool { return l[0] != 0 && l[0]&Lasting == 0 }
+
 // Outbox is a Conn whose datagrams wait for Flush in a Memory. Each is sent once, even if the process is killed: the system call
 // that sends one also writes its length there, and the next process sends those that have none.
 type Outbox struct {
@@ -185,12 +191,12 @@ func (o *Outbox) sendUpTo(end uint32) {
 	o.head.done = end
 }
 
-// dropLabelled keeps sendUpTo from sending those whose Labels do not begin with zero, and appends those Labels. It leaves the entries
+// dropLabelled keeps sendUpTo from sending those whose Labels expire, and appends those Labels. It leaves the entries
 // of earlier runs, of which the first is that of an entry in no batch.
 func (o *Outbox) dropLabelled(dropped []Label, end uint32, leastRun int) []Label {
 	for at := o.head.done; at < end; {
 		entry, next := o.entryAt(at)
-		if label := labelOf(entry); label[0] != 0 && native.Uint16(entry[portAt:]) != 0 && int(native.Uint16(entry[runAt:])) >= leastRun {
+		if label := labelOf(entry); label.Expires() && native.Uint16(entry[portAt:]) != 0 && int(native.Uint16(entry[runAt:])) >= leastRun {
 			native.PutUint16(entry[portAt:], 0)
 			dropped = append(dropped, label)
 		}

@@ -27,6 +27,7 @@ import (
 //	bytes(24) lane(4) flags(4) the UE's serial number(32) | the sender's address(32) the turn(32)
 const (
 	unpaidLabel, voiceLabel = 1 << 32, 1 << 33
+	billedLabel             = udp.Lasting // see phone.HandedBack
 	bytesShift, fromShift   = 40, 32
 	laneShift, laneLabel    = 36, 0xf << 36
 	ueLabel                 = laneLabel | (1<<32 - 1)
@@ -79,7 +80,7 @@ func (u *unsent) Code(c *wire.Codec) {
 	wire.List(c, (*[]phone.Undelivered)(u), func(packet *phone.Undelivered, c *wire.Codec) {
 		wire.Int(c, &packet.From)
 		wire.Int(c, &packet.Bytes)
-		c.Flags(&packet.Paid, &packet.MayHaveLeft)
+		c.Flags(&packet.Paid, &packet.MayHaveLeft, &packet.Billed)
 	})
 }
 
@@ -103,10 +104,10 @@ func NewLeftovers(front *records.Store) *Leftovers { return &Leftovers{front, ma
 // did not commit the turn, nor any later one.
 func (l *Leftovers) Unsent(turn uint64, label udp.Label) bool {
 	committed := int32(uint32(turn)-uint32(label[1])) > 0
-	if committed && label[0] != 0 {
+	if committed && label.Expires() {
 		l.add(label, false)
 	}
-	return committed && label[0] == 0
+	return committed && !label.Expires()
 }
 
 func (l *Leftovers) add(label udp.Label, mayHaveLeft bool) {
@@ -129,7 +130,9 @@ func (l *Leftovers) Keep() {
 func laneOf(label uint64) records.Lane { return records.Lane(label & laneLabel >> laneShift) }
 
 func undeliveredOf(label udp.Label) phone.Undelivered {
-	return phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0}
+	return phone.Undelivered{
+		From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0, Billed: label[0]&billedLabel != 0,
+	}
 }
 
 // TakeBackExpired takes the labels of packets that have waited too long to be sent, of any lane, before any later answer on N3.

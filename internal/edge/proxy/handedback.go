@@ -50,8 +50,11 @@ func (p *Proxy) HearsSource(now mono.Time, id UE) (hears, takesBuffers bool) {
 
 func (p observer) Redeliver(i phone.Index, h *phone.HandedBack) bool {
 	u := p.ues[i]
-	if !h.Billed {
+	if p.beam.Charges(i, h) {
 		p.delivering = p.labelOf(u.id, h.From, len(h.Packet), h.Voice)
+		if h.Billed {
+			p.delivering[0] |= billedLabel
+		}
 	}
 	sent := p.redeliver != nil && p.redeliver(p.now, u.id, h)
 	if p.delivering = noLabel; sent {
