@@ -305,3 +305,20 @@ func TestAForwardedPacketThatN3RepeatsIsHeardOnce(t *testing.T) {
 	}
 	known.Bug(t, 4113, wrong)
 }
+
+// Bug 4401. The answers come in one batch, as after a stall, so one turn proves some rounds and writes off a later one.
+func TestRoundsThatAreProvenBetweenTwoLostRequestsStayBilled(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.download(p, 4*second)
+	requests := 0
+	r.a1.filter = func() (time.Duration, bool) {
+		requests++
+		return 0, requests != 3 && requests != 18
+	}
+	r.a.blindUntil = r.Now().Add(450 * ms)
+	r.trickle(p, 440*ms)
+	r.wait(3 * second)
+	unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
+	r.require(requests > 18 && unbilled > 0 && unbilled <= packetsIn(40*ms, 40*ms), "%d packets are unbilled", unbilled)
+}

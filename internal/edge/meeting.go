@@ -160,7 +160,7 @@ func (s *Lanes) followPath(l *lane, g *gnb, led rounds) {
 func (e *Edge) writeOffInLanes(g *gnb, round uint64) {
 	for _, l := range e.ledLanes() {
 		if own := l.findGNB(n2.GNBID(g.ID)); own != nil {
-			own.path.lost = g.path.lost
+			own.path.lost, own.path.Settled = g.path.lost, g.path.Settled // earlier rounds may have been proven since the last meeting
 			e.whole.rouse(l).proxy.WriteOffAll(e.now, &own.path.Path, round)
 		}
 	}

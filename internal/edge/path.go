@@ -30,6 +30,8 @@ const (
 	proveAfter = 20 * time.Millisecond
 	// reorderWait is how long after a later one an answer may come.
 	reorderWait = 200 * time.Millisecond
+	// fewRounds between two losses that are settled together prove nothing, since a full queue may have spared just their requests.
+	fewRounds = 10
 	// A gNB that has no rounds is asked ever more seldom, and in the end every askMuteEvery, as 7.2.1 allows.
 	askMuteEvery = time.Minute
 	// A path is looked at every pathEvery while it carries downlink, or is down.
@@ -299,7 +301,7 @@ func (e *Edge) awaitNoAnswer(p *path) {
 func (e *Edge) settlePath(g *gnb) {
 	p := &g.path
 	e.stop(&p.reordering)
-	taken := 0
+	taken, lastLost := 0, uint64(0)
 	for _, a := range p.early {
 		skipped, waitLeft := p.skippedBetween(p.answeredIn, a.round), a.waitsUntil.Sub(e.now)
 		if skipped > 0 && waitLeft > 0 {
@@ -314,7 +316,11 @@ func (e *Edge) settlePath(g *gnb) {
 			p.Settled, lost = max(p.Settled, p.answeredIn+e.roundsExcused()), true
 		}
 		if lost {
+			if lastLost != 0 && p.Settled <= lastLost+fewRounds {
+				p.Settled = lastLost
+			}
 			e.writeOff(g, a.round)
+			lastLost = p.Settled
 		}
 		p.answeredIn, p.Settled = a.round, max(p.Settled, a.round)
 		taken++
