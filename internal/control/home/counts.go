@@ -117,6 +117,7 @@ func (bk *books) ReceiptsOf(node session.NodeID, m *peer.LateReceipts) {
 				bk.merge(t, n, billing.Source{})
 			} else {
 				bk.mergeGateway(t, n, u.Epoch, unixMs)
+				bk.tabs.NoteGatewaysWord(t, n)
 			}
 		}
 	}

@@ -450,10 +450,14 @@ func groupsOfUplink(imsTaken uint64, gatewayIsHeard bool) (data, ims uint64) {
 	if gatewayIsHeard {
 		part := batch.Uplinks[0]
 		part.Credit, part.Bytes = part.Credit|session.IMSPart, imsTaken
-		batch.Uplinks = append(batch.Uplinks, part)
+		batch.Uplinks = append([]peer.Uplink{part}, batch.Uplinks...) // as a gateway counts them
 		h.Books.Receipts(batch)
 	}
 	h.count(x, 0, receipt, session.Count{Account: session.Account{Session: x.ID}, Kind: session.IMSToGateways, Bytes: 1000})
+	return h.uplinkByGroup()
+}
+
+func (h *till) uplinkByGroup() (data, ims uint64) {
 	h.billed(0)
 	by := map[session.UsageKind]uint64{}
 	for _, c := range h.records() {
@@ -468,9 +472,23 @@ func TestTheIMSsUplinkIsInItsGroupThoughItsGatewayIsNotHeard(t *testing.T) {
 	}
 }
 
+// Bug 4196.
+func TestAnIMSPacketThatIsLostBeforeItsGatewayMovesNoDataIntoItsGroup(t *testing.T) {
+	if data, ims := groupsOfUplink(800, true); data != 500 || ims != 800 {
+		t.Errorf("%d bytes are billed as data, and %d as the IMS's", data, ims)
+	}
+}
+
+// The UE sends a phone 1,000 bytes of its IMS session, of which that takes 800, and a gateway 500 of data.
 func TestKnownALostIMSPacketMovesNoDataIntoItsGroup(t *testing.T) {
+	h := newTill()
+	x := h.attach(0, firstPlane)
+	h.deliver(x, 500)
+	whole := session.Account{Session: x.ID}
+	h.count(x, 0, session.Count{Account: whole, Kind: session.SentToPhones, Bytes: 1000}, session.Count{Account: whole, Kind: session.IMSToPhones, Bytes: 1000},
+		session.Count{Account: x.account(), Kind: session.TakenByPhones, Bytes: 800})
 	var wrong error
-	switch data, ims := groupsOfUplink(800, true); {
+	switch data, ims := h.uplinkByGroup(); {
 	case data == 300 && ims == 1000:
 		wrong = errors.New("200 bytes of data are billed in place of as many lost ones of the IMS")
 	case data != 500 || ims != 800:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -11,7 +12,8 @@ import (
 // move as many bytes into records of their own. So whatever becomes of those counts, a bill's sum and a balance are right.
 //
 // A gateway counts those that it has delivered, and an edge those that it has sent, each beside the counts of which they are a part.
-// So in place of IMS bytes that are lost, as many others may be moved.
+// So in place of IMS bytes that are lost, as many others may be moved. For uplink to gateways the edge's word therefore counts only as far as
+// they have not been heard themselves.
 
 // A replica's word can be ahead of those counts. An Ack that it has overheard is so until the gateway's next batch, and what it has
 // carried to phones until the edge's next reading. These are in beats.
@@ -40,12 +42,13 @@ type imsRow struct {
 
 func (s *imsShare) sum(kind session.CountKind) *uint64 { return &s.sums[kind-session.IMSReceived] }
 
+func (s *imsShare) find(kind session.CountKind, credit session.Version, receiver uint64) int {
+	return slices.IndexFunc(s.rows, func(had imsRow) bool { return had.kind == kind && had.credit == credit && had.receiver == receiver })
+}
+
 // raise merges a reading, and returns by how much it has risen.
 func (s *imsShare) raise(n session.Count) uint64 {
-	r := imsRow{n.Kind, n.Credit, row{receiver: n.Receiver}}
-	at := slices.IndexFunc(s.rows, func(had imsRow) bool {
-		return had.kind == r.kind && had.credit == r.credit && had.receiver == r.receiver
-	})
+	r, at := imsRow{n.Kind, n.Credit, row{receiver: n.Receiver}}, s.find(n.Kind, n.Credit, n.Receiver)
 	if at >= 0 {
 		r = s.rows[at]
 	}
@@ -56,23 +59,50 @@ func (s *imsShare) raise(n session.Count) uint64 {
 	if at >= 0 || len(s.rows) == maxIMSRows {
 		s.rows = slices.Delete(s.rows, max(at, 0), max(at, 0)+1)
 	}
-	s.rows, *s.sum(n.Kind) = append(s.rows, r), min(*s.sum(n.Kind)+rise, MaxCount)
+	s.rows = append(s.rows, r)
 	return rise
 }
 
+// NoteGatewaysWord follows a gateway's whole count that has come from that gateway, and so beside its IMS part.
+// Its row is that of an IMSReceipt, with no IMSPart in its credit version.
+func (s *Tabs) NoteGatewaysWord(t *Tab, n session.Count) {
+	if n.Kind = session.IMSReceipt; t.ims != nil && n.Bytes <= MaxCount && s.level.Has(level.V7) {
+		t.ims.raise(n)
+	}
+}
+
+// unsorted returns how much of a session's uplink to gateways is billed on the word of others, who do not say what part is the IMS's.
+func (s *Tabs) unsorted(t *Tab) (bytes uint64) {
+	if !s.level.Has(level.V7) {
+		return MaxCount
+	}
+	for i := range t.accounts {
+		for _, r := range t.accounts[i].gateways {
+			var sorted uint64
+			if at := t.ims.find(session.IMSReceipt, t.accounts[i].credit, r.receiver); at >= 0 {
+				sorted = t.ims.rows[at].bytes
+			}
+			bytes += r.bytes - min(r.bytes, sorted)
+		}
+	}
+	return bytes
+}
+
 // uplinkLeft returns how much uplink is known to be the IMS's, and has not been moved.
-func (s *imsShare) uplinkLeft() uint64 {
-	return *s.sum(session.IMSToPhones) + max(*s.sum(session.IMSToGateways), *s.sum(session.IMSReceipt)) - s.up
+func (s *imsShare) uplinkLeft(unsorted uint64) uint64 {
+	taken := *s.sum(session.IMSReceipt)
+	known := *s.sum(session.IMSToPhones) + max(taken, min(*s.sum(session.IMSToGateways), taken+unsorted))
+	return known - min(known, s.up)
 }
 
 func (s *imsShare) downlinkLeft() uint64 { return *s.sum(session.IMSReceived) - s.down }
 
 // move returns how many of a record's bytes are the IMS's, and takes those as moved.
-func (s *imsShare) move(u *unrecorded) (imsUp, imsDown uint64) {
+func (s *imsShare) move(u *unrecorded, unsorted uint64) (imsUp, imsDown uint64) {
 	if u.waits {
 		s.waitingUp, s.waitingDown = s.waitingUp-min(s.waitingUp, u.up), s.waitingDown-min(s.waitingDown, u.down)
 	}
-	imsUp, imsDown = min(u.up, s.uplinkLeft()), min(u.down, s.downlinkLeft())
+	imsUp, imsDown = min(u.up, s.uplinkLeft(unsorted)), min(u.down, s.downlinkLeft())
 	s.up, s.down = s.up+imsUp, s.down+imsDown
 	return imsUp, imsDown
 }
@@ -85,7 +115,9 @@ func (s *Tabs) MergeIMS(t *Tab, n session.Count, by Source) {
 	if t.ims == nil {
 		t.ims = &imsShare{}
 	}
-	switch rise := t.ims.raise(n); {
+	rise := t.ims.raise(n)
+	*t.ims.sum(n.Kind) = min(*t.ims.sum(n.Kind)+rise, MaxCount)
+	switch {
 	case rise == 0:
 	case n.Kind == session.IMSToPhones:
 		t.ims.toPhonesUntil = s.beat + edgeCountTakes
@@ -109,7 +141,7 @@ func (s *Tabs) awaitsIMSCounts(u *unrecorded) bool {
 		s.place(u, 0)
 		u.closed, u.waits, share.waitingUp, share.waitingDown = true, true, share.waitingUp+u.up, share.waitingDown+u.down
 	}
-	return s.beat-u.last < patience && (share.waitingUp > share.uplinkLeft() || share.waitingDown > share.downlinkLeft())
+	return s.beat-u.last < patience && (share.waitingUp > share.uplinkLeft(s.unsorted(t)) || share.waitingDown > share.downlinkLeft())
 }
 
 // HasIMSCountsOfEdge reports whether an edge has reported any, which shows that the session is a standard UE's.

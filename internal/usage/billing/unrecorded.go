@@ -172,7 +172,7 @@ func (s *Tabs) record(i int, to Recorder) {
 	}
 	var imsUp, imsDown uint64
 	if t := s.Get(u.Session); t != nil && t.ims != nil {
-		imsUp, imsDown = t.ims.move(u)
+		imsUp, imsDown = t.ims.move(u, s.unsorted(t))
 	}
 	span := uint32(max(u.lastUnixMs-unixMs+999, 0) / 1000)
 	if u.up > imsUp || u.down > imsDown {
