@@ -42,6 +42,6 @@ A model developer of bills gave the model the core's figure, and the reading of 
 
 **Fix.** A standard UE's phone adds the excess to what it has sent and what was taken, and spends nothing for it. No format changes.
 
-**Left.** Another phone's count is believed only as far as the sender has sent, so uplink to a phone that is lost after a rescue can still pass for taken. That errs towards credit that the session cannot use.
+**The same for another phone's count,** which was believed only as far as the sender had sent. `TestWhatARescuedUESendsToAPhoneInVainIsNotSpent` left 9,008 bytes unusable. A phone that has had a predecessor now skips that excess too. A liar gains nothing new by it, since the home bills no more than was sent. What is lost before the receiver's first answer to a rescuer still passes for taken, for nothing tells it from the old edge's packets.
 
 **Tests.** `TestARescuedUEThatGoesOnSpendingSpendsNothingTwice`, and `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit`, which has the seven seeds that failed. All of 160 then passed.

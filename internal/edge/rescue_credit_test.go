@@ -122,3 +122,40 @@ func TestANewBalanceIsHeldAtASecondRescueWhileTheFirstIsUnsettled(t *testing.T) 
 	usable := account.BalanceBytes - int64(account.HeldBytes)
 	r.require(p.Sessions == 1 && usable == topUp, "it may use %d bytes, after %d sessions", usable, p.Sessions)
 }
+
+// Bug 4197. The other phone's count has the old edge's packets, of which the rescuer knows nothing.
+func TestWhatARescuedUESendsToAPhoneInVainIsNotSpent(t *testing.T) {
+	const balance = 100_000
+	r := newRigOfThree(t)
+	p, other := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: balance})[0], r.a1), r.served(r.c1)
+	send := func(packets int) {
+		for ; packets > 0 && p.Address.IsValid(); packets-- {
+			p.Send(r.packet(other, p.Address, other.Address, other.down.sent, false))
+			other.down.sent++
+			r.wait(10 * ms)
+		}
+	}
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	send(1)
+	r.wait(5 * second)
+	send(200)
+	r.wait(2 * second)
+	r.cutOff(r.a.id)
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(2 * second)
+	r.Drop = nil
+	r.wait(30 * second)
+	send(5)
+	r.wait(3 * second)
+	heard := len(other.down.heard)
+	r.cutOff(r.c1.site.id)
+	send(100)
+	r.Drop = nil
+	r.wait(5 * second)
+	r.require(len(other.down.heard) < heard+50, "too few are lost")
+	send(3000)
+	r.wait(30 * second)
+	home := r.atHome(p)
+	r.require(p.Sessions == 1 && home.BalanceBytes >= 0 && home.BalanceBytes < 88, "its balance ends at %d, with %d held, after %d sessions", home.BalanceBytes, home.HeldBytes, p.Sessions)
+}

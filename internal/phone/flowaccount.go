@@ -202,6 +202,9 @@ func (p *phone) acknowledged(far session.Address, ack frame.Ack, closed uint64) 
 
 // takeAck moves a flow's open bytes to taken and lost, as its receiver says.
 func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, ack frame.Ack, closed uint64) {
+	if ack.By.Phone() && host.branch() != 0 && ack.Taken > o.sent && ack.Taken-o.sent <= mostOfPredecessors {
+		o.skipPredecessor(ack.Taken) // its home bills no more than all its edges have sent
+	}
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 		o.doubt = max(o.doubt, ack.Taken-min(ack.Taken, o.sent-o.lost)) // it admits what it had called lost, which will be billed
@@ -223,7 +226,10 @@ func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, a
 	w.noteLost(host, o, closed-min(closed, ack.Taken))
 }
 
-// skipPredecessor takes a gateway's count that has more than this phone has sent. The rest is from an earlier edge, and its home tells
+// mostOfPredecessors is more than an edge sends to one phone between two checkpoints.
+const mostOfPredecessors = 1 << 32
+
+// skipPredecessor takes a receiver's count that has more than this phone has sent. The rest is from an earlier edge, and its home tells
 // of that spend. Left in the count, it would pass for each later packet, whether that was on its way or lost.
 func (o *flowAccount) skipPredecessor(taken uint64) {
 	others := taken - min(taken, o.sent-o.lost)

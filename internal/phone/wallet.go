@@ -54,6 +54,7 @@ type walletHost interface {
 	sessionID() session.ID
 	toldNoCredit() bool
 	isRelayed() bool
+	branch() session.Branch
 	isLent() bool
 	hasUnproven() bool
 	unprovenSpend() uint64
