@@ -6,8 +6,10 @@
 
 **Fix.** Once a request has taken 20 s, the submits behind it are refused for now. They have reached no node, so that is true.
 
-**Left.** The texts of that one request may have been saved, and SMPP has no answer for that, nor a mark for a repeat. They can still come twice, as the manual says. Taking a like text for a repeat would lose real ones.
+That left the texts of the one request, and its outside case delivered 11 texts of 10, where it had delivered 20. Taking a like text for a repeat would lose real ones.
 
-**Test.** `TestASubmitBehindAStuckRequestIsRefusedForNow`.
+**The rest,** by a model developer of bills. The server need not know whether a like text is a repeat. It gives the newer submit the stuck one's place, and refuses the *older* for now. A client that has given up on that one ignores the refusal, and is told once of one text. One that meant two sends the refused one again. Either way as many are saved as are acknowledged.
 
-Its outside case then delivered 11 texts of 10, where it had delivered 20. So it still fails, and the bug is open.
+**Left.** A client that closes its connection instead of repeating on it ends the request. Its text then comes twice only if the home had saved it just before the outage. So it does if the answer crosses the repeat. SMPP has no mark for a repeat, and the server keeps nothing.
+
+**Tests.** `TestASubmitBehindAStuckRequestIsRefusedForNow` and `TestARepeatOfAStuckSubmitTakesItsPlace`.

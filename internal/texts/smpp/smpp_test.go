@@ -290,3 +290,36 @@ func TestASubmitBehindAStuckRequestIsRefusedForNow(t *testing.T) {
 		t.Errorf("%q were saved", h.saved)
 	}
 }
+
+// Bug 4258. The client may have given up on the first, or may mean to send the same text again. Either way, it is told of as many as are saved.
+func TestARepeatOfAStuckSubmitTakesItsPlace(t *testing.T) {
+	h := &home{stuckAfter: time.Millisecond, asked: make(chan struct{}, 2)}
+	e := serve(t, h)().bind(bindTransmitter, "secret", statusOK)
+	submit := func(sequence uint32, body string) {
+		e.send(pdu{command: submitSM, sequence: sequence, body: (&message{destination: address{text: "1"}, data: []byte(body)}).bytes()})
+	}
+	expect := func(sequence uint32, s status) {
+		t.Helper()
+		if p := e.expect(submitSM|answerBit, s); p.sequence != sequence {
+			t.Fatalf("status %#x is for submit %d, and not %d", s, p.sequence, sequence)
+		}
+	}
+	h.Lock()
+	release := sync.OnceFunc(h.Unlock)
+	defer release()
+	submit(1, "alarm")
+	<-h.asked
+	submit(2, "alarm")
+	expect(1, queueFull)
+	submit(3, "another")
+	expect(3, queueFull)
+	submit(4, "alarm")
+	expect(2, queueFull)
+	release()
+	expect(4, statusOK)
+	h.Lock()
+	defer h.Unlock()
+	if !slices.Equal(h.saved, []string{"alarm"}) {
+		t.Errorf("%q were saved", h.saved)
+	}
+}
