@@ -114,7 +114,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"of byExpiry", paths{moves, empty, saved, reset, asLogged}},
 		{"ended paid", paths{moves, empty, anew, reset, asLogged}},
 	},
-	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}, {"anyPending remainder withdrawn", local}},
+	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}, {"anyPending tellSpend remainder withdrawn", local}},
 	reflect.TypeFor[*notices](): {
 		{"waiting", paths{stays, drained, saved, kept, asLogged}},
 		{"first inSteps", local},
