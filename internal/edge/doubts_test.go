@@ -322,3 +322,20 @@ func TestRoundsThatAreProvenBetweenTwoLostRequestsStayBilled(t *testing.T) {
 	unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
 	r.require(requests > 18 && unbilled > 0 && unbilled <= packetsIn(40*ms, 40*ms), "%d packets are unbilled", unbilled)
 }
+
+// Bug 4402. The gNB reads N3 ever later, and its socket overflows now and then, which begins a trial and takes its burst.
+func TestAGNBThatIsBehindIsNotTakenForOneThatLimitsEcho(t *testing.T) {
+	for _, lag := range []time.Duration{1500 * ms, 3300 * ms} {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.served(r.a1)
+		r.download(p, 4*second)
+		began := r.Now()
+		r.a1.filter = func() (time.Duration, bool) { return min(lag, r.Now().Sub(began)), true }
+		r.a1.queue = func() (time.Duration, bool) { return 0, r.Now().Sub(began)%(2500*ms) < 2100*ms }
+		r.download(p, 20*second)
+		r.a1.queue = nil
+		r.wait(5 * second)
+		err := r.overbilled(p)
+		r.require(err == nil && len(p.down.heard) < p.down.sent, "with answers %v late, %v", lag, err)
+	}
+}

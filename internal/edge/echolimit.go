@@ -39,6 +39,7 @@ type echoLimit struct {
 	isFirst      bool
 	firstEndedIn uint64
 	askedAt      mono.Time
+	heardIn      uint64 // the last round that had been asked about when the latest answer came
 	tooSlowUntil mono.Time
 	// A trial has used up its quota between these rounds.
 	provokedFrom, provokedTo uint64
@@ -112,7 +113,7 @@ func (e *Edge) watchLimit(g *gnb, skipped uint64) {
 	if skipped > 0 {
 		l.endRun()
 	}
-	l.run++
+	l.run, l.heardIn = l.run+1, p.Asked
 	switch {
 	case l.isOnTrial():
 		if skipped > 0 && l.trial.takeGap(skipped) {
@@ -203,10 +204,16 @@ func (e *Edge) burstAnswered(g *gnb, place int) {
 
 func isPrefix(answered uint64) bool { return answered&(answered+1) == 0 }
 
+// trialIsOver waits for a gNB whose answers are only late. The requests that it has yet to read say nothing of a limit.
+func (p *path) trialIsOver() bool {
+	l := &p.limit
+	return l.isOnTrial() && p.Asked >= l.trial.endsIn && (p.latest+mostSkipped >= l.trial.endsIn || p.Asked-l.heardIn > mostSkipped)
+}
+
 // endTrial follows the last round of a trial whose burst has not been answered to its end.
 func (e *Edge) endTrial(g *gnb) {
 	p, l := &g.path, &g.path.limit
-	skipped := max(l.trial.skipped, p.Asked-p.latest)
+	skipped := max(l.trial.skipped, p.Asked-l.heardIn)
 	if l.isFirst {
 		l.firstEndedIn = p.Asked + 1
 	}

@@ -189,7 +189,7 @@ func (e *Edge) lookAtPath(g *gnb) {
 // echo ends a round with a request.
 func (e *Edge) echo(g *gnb) {
 	p, l := &g.path, &g.path.limit
-	if l.isOnTrial() && p.Asked >= l.trial.endsIn {
+	if p.trialIsOver() {
 		e.endTrial(g)
 	}
 	if wait := l.nextAt().Sub(e.now); wait > 0 {
