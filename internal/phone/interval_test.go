@@ -248,3 +248,48 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 	}
 	t.Logf("%d of %d frames were tallied", tallied, frames)
 }
+
+// talking returns a call whose interval has just begun.
+func talking(t *testing.T) *twoLegs {
+	c := inInterval(t)
+	c.phone.endInterval()
+	c.endTurn()
+	if !c.phone.inInterval {
+		t.Fatal("it has begun no interval")
+	}
+	c.books = nil
+	return c
+}
+
+func TestATimerWithNothingDueEndsNoInterval(t *testing.T) {
+	c := talking(t)
+	c.phone.remind(c.now.Add(time.Millisecond))
+	c.now = c.now.Add(time.Millisecond)
+	if c.endTurn(); c.books != nil {
+		t.Fatal("it has stored its books")
+	}
+	if due := c.beam.Flush(c.now); due > c.phone.usage.reportAt {
+		t.Fatalf("its next timer is %v after its report is due", due.Sub(c.phone.usage.reportAt))
+	}
+	c.phone.wake(c.now)
+	if c.endTurn(); c.books == nil {
+		t.Fatal("a timer that was due has left the interval going")
+	}
+}
+
+func TestAWatchOnASilentCoreRingsOnlyIfThatStaysSilent(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		c := talking(t)
+		at := c.now.Add(5 * time.Millisecond)
+		c.phone.remindIfSilent(at)
+		if c.now = c.now.Add(time.Millisecond); heard {
+			c.beam.monitor.hear(c.now, c.phone.node, 0)
+		}
+		if due := c.beam.Flush(c.now); due == at == heard {
+			t.Errorf("heard is %v, and the Beam is next due %v after the watch", heard, due.Sub(at))
+		}
+		if c.beam.timers.runWatches(at); c.phone.alarms.first == at == heard {
+			t.Errorf("heard is %v, and the phone's timer is %v after the watch", heard, c.phone.alarms.first.Sub(at))
+		}
+	}
+}

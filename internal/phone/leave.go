@@ -44,7 +44,7 @@ func (p *phone) answerSilentCore(since mono.Time) {
 	silence, to := p.now.Sub(since), p.refuge()
 	if to == 0 {
 		if silence >= steadyFor && silence < beaconPatience { // a core that it has only begun to listen to is about to be steady
-			p.remind(p.now.Add(steadyFor / 2))
+			p.remindIfSilent(p.now.Add(steadyFor / 2))
 		}
 		return
 	}
@@ -57,7 +57,7 @@ func (p *phone) answerSilentCore(since mono.Time) {
 	switch {
 	case silence <= patience-frameEvery:
 	case silence < patience:
-		p.remind(since.Add(patience))
+		p.remindIfSilent(since.Add(patience))
 	case p.monitor.shard(p.shardAt(to)).heardAt < since.Add(patience-beaconDue): // the phone's own radio may have stalled
 	case silence > lastMoment+frameEvery && silence < dropsAfter: // only the core's return can save the call
 	default:

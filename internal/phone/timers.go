@@ -2,6 +2,7 @@ package phone
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"baton/internal/base/memory"
@@ -14,6 +15,8 @@ const (
 	timerBatches = 8
 	// Every idle phone has timers seconds or minutes off. Those have a heap of their own, so that the calls' stays in the cache.
 	farOff = 2 * time.Second
+	// mostWatches bounds those that each Flush looks at.
+	mostWatches = 8192
 )
 
 // alarms are the entries that a phone is known to have in timers, or mono.Never.
@@ -35,6 +38,42 @@ type timer struct {
 type timers struct {
 	near, far heap
 	due       []timer // and about to run
+	watches   []watch
+}
+
+// watch is a timer that the next word from a shard makes needless. After a stall of its edge every call has one, and that word
+// is already in the socket. So they stay out of the heaps, and go without a look at their phones.
+type watch struct {
+	timer
+	shard   *shardView
+	heardAt mono.Time
+}
+
+// remindIfSilent is remind, unless the phone's shard is heard first.
+func (p *phone) remindIfSilent(at mono.Time) {
+	a := p.monitor.shard(p.node.Shard())
+	if t := &p.timers; p.relayed != nil && len(t.watches) < mostWatches {
+		t.watches = append(t.watches, watch{timer{at, p}, a, a.heardAt})
+	} else {
+		p.remind(at)
+	}
+}
+
+// runWatches sets the timers of those that are due, and returns when more will be.
+func (t *timers) runWatches(now mono.Time) (next mono.Time) {
+	next = mono.Never
+	t.watches = slices.DeleteFunc(t.watches, func(w watch) bool {
+		switch {
+		case w.shard.heardAt != w.heardAt:
+		case w.at <= now:
+			w.phone.remind(w.at)
+		default:
+			next = min(next, w.at)
+			return false
+		}
+		return true
+	})
+	return next
 }
 
 func (t *timers) soonest() *heap {
@@ -83,6 +122,7 @@ func (t *timers) set(now mono.Time, p *phone, at mono.Time) {
 
 // run steps the phones that are due, and returns when more will be.
 func (t *timers) run(now mono.Time) mono.Time {
+	t.runWatches(now)
 	for range timerBatches {
 		t.due = t.due[:0]
 		for h := t.soonest(); h.next() <= now && len(t.due) < table.BatchSize; h = t.soonest() {
@@ -103,7 +143,8 @@ func (t *timers) run(now mono.Time) mono.Time {
 			}
 		}
 	}
-	return t.soonest().next()
+	watchAt := t.runWatches(now) // the steps may have added some
+	return min(watchAt, t.soonest().next())
 }
 
 // heap is a binary heap. container/heap would allocate for every entry.
