@@ -38,6 +38,9 @@ const (
 	packetsPercent = 60
 	// Packets can have fullPercent of the time, once a storm's signalling has passed.
 	fullPercent = 80
+	// A packet that is shed costs shedCostsPercent of one that is carried, with its share of its call's reports and of each turn.
+	// That counts only while the calls are alike. Senior ones are spared by the worst case, in which it costs nothing.
+	shedCostsPercent = 50
 	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
 	// It does not rise while signalling has waited signallingLags, or for as long after a loss, or while manyWaking UEs wait.
 	risePercent    = 3
@@ -103,17 +106,19 @@ func (l load) plus(m load) load {
 func (l load) lostPercent() int { return int(100 * l.shed / max(l.carried+l.shed, 1)) }
 
 // lastingPercent returns how much would be lost even if signalling and stalls left the packets their time.
-func (l load) lastingPercent() int {
+// It takes a packet that is shed to cost so many per cent of one that is carried.
+func (l load) lastingPercent(shedCosts float64) int {
 	lost := l.lostPercent()
 	if spare := float64(l.over) * fullPercent / 100 / float64(max(l.took, l.over/100)); spare > 1 && lost < totalPercent {
-		return max(100-int(float64(100-lost)*spare), 0)
+		fixed := 100 * shedCosts / (100 - shedCosts) // what all cost in any case, as a per cent of the packets
+		return max(100-int((float64(100-lost)+fixed)*spare-fixed), 0)
 	}
 	return lost
 }
 
 // isShort reports whether fewer calls would have fared better. To end some would not cure a flood of data.
 func (l load) isShort() bool {
-	return l.shed > 0 && 2*l.voice > l.carried && (l.lastingPercent() > 0 || l.swamped > 0) || l.lostPercent() >= totalPercent
+	return l.shed > 0 && 2*l.voice > l.carried && (l.lastingPercent(0) > 0 || l.swamped > 0) || l.lostPercent() >= totalPercent
 }
 
 // fitting returns how many calls would fit, if so many have made this load.
@@ -164,10 +169,12 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 
 // proofTakes returns how many measures the shortage must last before calls are ended.
 func (b *budget) proofTakes(calls, seniors int) int {
-	switch alike, lost := areAlike(calls, seniors), b.shortage.lastingPercent(); {
+	switch alike, lost := areAlike(calls, seniors), b.shortage.lastingPercent(0); {
 	case b.calls != 0 && lost > 50 && b.shortage.swamped >= swampedFor: // a budget needs no second proof
 		return swampedFor
 	case lost < lightPercent && (alike || b.shortage.swamped < 2*swampedFor):
+		return lightFor
+	case alike && b.calls == 0 && b.shortage.swamped < 2*swampedFor && b.shortage.lastingPercent(shedCostsPercent) < lightPercent:
 		return lightFor
 	case b.calls == 0 && alike && b.shortage.lostPercent() < totalPercent:
 		return sharedFor
@@ -203,7 +210,7 @@ func (e *Edge) fallShort(measure load) {
 	default: // most of the load may be the refused calls'
 		least = min(least, calls*3/4)
 	}
-	lost := b.shortage.lastingPercent()
+	lost := b.shortage.lastingPercent(0)
 	if b.shortage.swamped >= 2*swampedFor && !areAlike(calls, seniors) { // the senior calls cannot wait for the storm to pass
 		lost = b.shortage.lostPercent()
 	}

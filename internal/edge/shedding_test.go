@@ -114,6 +114,23 @@ var sheddingStories = []story{
 		hangUp()
 		hangUpYoung()
 	}},
+	{"new calls that are thinned for a storm's sake are ended only if they would not fit without it", func(r *rig) { // bug 4301
+		for _, c := range []struct {
+			takes int // per cent, for each of four calls
+			ends  bool
+		}{{10, false}, {16, true}} {
+			r.a.callTakes = 1
+			_, hangUp := r.callers(4)
+			r.a.SetHaste(3)
+			r.a.callTakes, r.a.behindBy = c.takes, patience/2
+			r.wait(5 * second)
+			refused := r.a.count(edge.CallsRefused)
+			r.require(r.a.shed > 1000 && refused > 0 == c.ends, "with %d%% for a call it has shed %d, and refused %d", c.takes, r.a.shed, refused)
+			r.a.behindBy = 0
+			hangUp()
+			r.wait(21 * second)
+		}
+	}},
 	{"a surge beside older calls stops growing before its shortage is proved", func(r *rig) { // bug 3382
 		r.a.callTakes = 30
 		_, hangUp := r.callers(2)

@@ -65,6 +65,7 @@ type ue struct {
 	conn      *connection // nil while it is idle
 	departure *departure  // this edge is a handover's source
 	service   session.Service
+	sessionID session.ID
 	voice     voiceWatch
 	turn      turn
 
@@ -72,7 +73,6 @@ type ue struct {
 
 	context
 	hasPhone    bool
-	sessionID   session.ID
 	imsi        session.IMSI // if it has registered with this process
 	attached    bool         // its core has served it, since it came to this process
 	noCredit    bool
