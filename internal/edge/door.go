@@ -67,6 +67,7 @@ func (l *lane) passDoor(now mono.Time, fromCore, fromGNBs []udp.Datagram) (_, _ 
 	if now >= l.door.shutUntil {
 		return fromCore, fromGNBs
 	}
+	l.prefetchNotes(fromCore, fromGNBs)
 	for i := range fromCore {
 		if d := &fromCore[i]; l.isLate(d.Waited, l.patience) && l.reader.Reset(d.Data) {
 			kept := d.Data[:len(l.reader.Head())]
@@ -82,6 +83,20 @@ func (l *lane) passDoor(now mono.Time, fromCore, fromGNBs []udp.Datagram) (_, _ 
 	}
 	return slices.DeleteFunc(fromCore, func(d udp.Datagram) bool { return d.Data == nil }),
 		slices.DeleteFunc(fromGNBs, func(d udp.Datagram) bool { return l.stopsUplink(now, &d) })
+}
+
+// prefetchNotes asks for all that a step needs at once. They have left the cache since the last.
+func (l *lane) prefetchNotes(fromCore, fromGNBs []udp.Datagram) {
+	for i := range fromCore {
+		if r := &l.reader; l.isLate(fromCore[i].Waited, l.patience) && r.Reset(fromCore[i].Data) {
+			for r.Next() {
+				l.door.sessions.Prefetch(r.Session)
+			}
+		}
+	}
+	for i := range fromGNBs {
+		l.door.tunnels.Prefetch(n2.TEID(gtpu.TEIDOf(fromGNBs[i].Data)))
+	}
 }
 
 // stopsUplink reports whether a datagram for a tunnel has been dropped at the door.

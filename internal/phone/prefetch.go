@@ -137,9 +137,15 @@ func (t *timers) prefetch(due, link int) {
 	case 2:
 		p.prefetchFlows(unsafe.Sizeof(flows{}))
 		p.prefetchBooks(1)
+		memory.PrefetchAll(p.troubles)
+		memory.PrefetchSlice(p.beacons)
 	case 3: // most timers are for a report, which has the counts and the sources
 		p.prefetchBooks(2)
 		p.prefetchSourceList()
+		if p.inInterval { // and the next interval its flow
+			p.flows.uplink.PrefetchWay()
+			memory.PrefetchAll(p.flows.interval.flow)
+		}
 	default:
 		p.prefetchSources()
 	}
