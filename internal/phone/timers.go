@@ -51,12 +51,18 @@ type watch struct {
 
 // remindIfSilent is remind, unless the phone's shard is heard first.
 func (p *phone) remindIfSilent(at mono.Time) {
-	a := p.monitor.shard(p.node.Shard())
-	if t := &p.timers; p.relayed != nil && len(t.watches) < mostWatches {
-		t.watches = append(t.watches, watch{timer{at, p}, a, a.heardAt})
-	} else {
+	if a := p.monitor.shard(p.node.Shard()); p.relayed == nil || !p.timers.addWatch(watch{timer{at, p}, a, a.heardAt}) {
 		p.remind(at)
 	}
+}
+
+// addWatch reports whether there was room.
+func (t *timers) addWatch(w watch) bool {
+	if len(t.watches) == mostWatches {
+		return false
+	}
+	t.watches = append(t.watches, w)
+	return true
 }
 
 // runWatches sets the timers of those that are due, and returns when more will be.
