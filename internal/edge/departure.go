@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -30,18 +31,18 @@ import (
 type departure struct {
 	to        session.NodeID // the target's edge
 	givesUpAt mono.Time      // on a target that is silent, or zero
-	began     mono.Time
-	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
-	company   company    // in that turn
-	askedBy   n2.AMFID   // the target's connection that has last fetched the UE, or zero
-	crossed   int        // NAS messages, since its command
-	idle      bool       // there is no gNB in it: see idlemove.go
-	local     bool       // the target is this edge's too
-	direct    bool       // forwarded packets go straight from gNB to gNB
-	forwarded bool       // all downlink is, by either way
-	commanded bool       // the UE has been told to go
-	paused    bool       // see commandPause
-	frozen    bool       // it has left. From here its downlink is the target's.
+	began     mono.Time      // zero while it waits to: see stagger.go
+	ready     *readyNote     // once the target is. The UE may then wait for its turn: see turns.go.
+	company   company        // in that turn
+	askedBy   n2.AMFID       // the target's connection that has last fetched the UE, or zero
+	crossed   int            // NAS messages, since its command
+	idle      bool           // there is no gNB in it: see idlemove.go
+	local     bool           // the target is this edge's too
+	direct    bool           // forwarded packets go straight from gNB to gNB
+	forwarded bool           // all downlink is, by either way
+	commanded bool           // the UE has been told to go
+	paused    bool           // see commandPause
+	frozen    bool           // it has left. From here its downlink is the target's.
 	// unseenUntil is zero unless it had its command before a takeover or a stall, and may have left in that: see unseenFor.
 	unseenUntil mono.Time
 }
@@ -89,8 +90,21 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 		return
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
+	u.departure = &departure{to: edge, local: edge == e.self, direct: m.DirectForwarding && edge == e.self}
+	if wait := e.staggerOf(u, edge); wait > 0 {
+		m.Container = slices.Clone(m.Container)
+		e.after(&u.timer, wait, func() { e.askTarget(u, m) })
+	} else {
+		e.askTarget(u, m)
+	}
+}
+
+// askTarget begins a departure.
+func (e *Edge) askTarget(u *ue, m *n2.HandoverRequired) {
+	c, edge := u.conn, u.departure.to
+	u.departure.began = e.now
+	e.touch(u)
 	e.hurryFor(u)
-	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding && edge == e.self}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
 	if u.lentTo == 0 { // or its last target may have it, and has left out no more counts

@@ -99,6 +99,7 @@ type Edge struct {
 	shedding     shedding
 	door         door
 	plan         plan
+	stagger      stagger
 	callers      map[session.Address]*ue // those that are in a call
 	leavers      leavers
 	timers       timers

@@ -20,9 +20,11 @@ func (p *pace) take(now mono.Time, every time.Duration) {
 }
 
 // Behind says that the host has left input for its next turn. Until then the edge admits one registration at most, and it holds back SMS.
+// For a while it also staggers handovers.
 func (e *Edge) Behind(now mono.Time) {
 	e.entrance.nextAt = max(e.entrance.nextAt, now)
 	e.smsf.deliveries.holdBack(now)
+	e.stagger.until = now.Add(behindLasts)
 }
 
 // Waited returns for how long the oldest timer or message from another edge has. It leaves out UEs that wake, which can wait.

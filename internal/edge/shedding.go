@@ -58,7 +58,7 @@ func (s *Lanes) SetHaste(haste int) {
 // rankOf is for a UE that is in a call.
 func (e *Edge) rankOf(u *ue) rank {
 	switch {
-	case u.departure != nil:
+	case u.departure != nil && u.departure.began != 0:
 		return fragile
 	case e.isSenior(u):
 		return senior

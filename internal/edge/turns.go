@@ -34,8 +34,9 @@ const (
 
 // turn is when a UE's HandoverCommand may be sent.
 type turn struct {
-	notBefore mono.Time
-	waitedIn  window // it waits for its peer once in a window, since a gNB that loses patience cancels and asks again
+	notBefore   mono.Time
+	waitedIn    window // it waits for its peer once in a window, since a gNB that loses patience cancels and asks again
+	staggeredIn window // likewise
 }
 
 // company is how a UE goes, beside the other end of its call.

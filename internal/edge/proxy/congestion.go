@@ -55,6 +55,11 @@ func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
 	return p.mesh.Unsent(edge, urgent)+len(n.owed) >= shortQueue || now < n.busyUntil || p.inbox.isLate(now)
 }
 
+// IsBusy reports whether an edge has lately said that this one's messages wait there.
+func (p *Proxy) IsBusy(now mono.Time, edge session.NodeID) bool {
+	return p.neighbour(edge).wasBusy(now)
+}
+
 // Pressed says that packets leave the loop too little time. Each call then keeps to one replica of the core for a few seconds.
 func (p *Proxy) Pressed(now mono.Time) { p.beam.Pressed(now) }
 
