@@ -23,7 +23,8 @@ import (
 const (
 	carryEvery = 100 * time.Millisecond
 	// A frame that goes to a replica which has just died is not repeated. So senior calls have more, once the others are being refused.
-	carrySeniorsEvery = 40 * time.Millisecond
+	// So has a call between two UEs, which waits at an edge twice, and is silent for both their handovers.
+	carryOftenEvery = 40 * time.Millisecond
 	// While a call is due a frame, one of its other records is read in nextReadAfter. Those never keep a frame out: it may be the only one of a pause.
 	nextReadAfter  = 15 * time.Millisecond
 	seniorPatience = 2
@@ -68,15 +69,17 @@ func (e *Edge) rankOf(u *ue) rank {
 
 // rankOfDownlink keeps a call between two UEs from being thinned twice, which could double its silences.
 func (e *Edge) rankOfDownlink(u *ue) rank {
-	if e.topology.AnchorOf(u.voice.peer) != 0 {
+	if e.callsUE(u) {
 		return fragile
 	}
 	return e.rankOf(u)
 }
 
-func (e *Edge) carriesEvery(r rank) time.Duration {
-	if r == senior && e.budget.calls != 0 {
-		return carrySeniorsEvery
+func (e *Edge) callsUE(u *ue) bool { return e.topology.AnchorOf(u.voice.peer) != 0 }
+
+func (e *Edge) carriesEvery(u *ue, r rank) time.Duration {
+	if r == senior && e.budget.calls != 0 || u.voice.inCall && e.callsUE(u) {
+		return carryOftenEvery
 	}
 	return carryEvery
 }
@@ -110,7 +113,7 @@ func (b *budget) swamps(waited, patience time.Duration) bool {
 
 // spares reports whether a stale packet is carried all the same. carriedAt is when the UE's last was, in that direction.
 func (e *Edge) spares(u *ue, r rank, carriedAt mono.Time, waited, patience time.Duration) bool {
-	isDue := e.now.Sub(carriedAt) >= e.carriesEvery(r)
+	isDue := e.now.Sub(carriedAt) >= e.carriesEvery(u, r)
 	if !u.voice.inCall {
 		return waited <= patience && (isDue || u.inHandover())
 	}
@@ -137,7 +140,7 @@ func (e *Edge) sparesUplink(c *connection, d *udp.Datagram, patience time.Durati
 func (e *Edge) thinUplink(u *ue, teid n2.TEID) {
 	if v := &u.voice; v.inCall && !e.isEmergencyCall(u, v.peer) {
 		r := e.rankOf(u)
-		e.shutUplink(teid, doorNote{v.spoke.Add(e.carriesEvery(r)), v.peer, r})
+		e.shutUplink(teid, doorNote{v.spoke.Add(e.carriesEvery(u, r)), v.peer, r})
 	}
 }
 
@@ -156,10 +159,10 @@ func (e *Edge) sparesDownlink(slot int, isFrame bool) (spared bool) {
 		r := e.rankOfDownlink(u)
 		lastAt := v.listened
 		if !isFrame {
-			lastAt = max(lastAt, v.sparedDown.Add(nextReadAfter-e.carriesEvery(r)))
+			lastAt = max(lastAt, v.sparedDown.Add(nextReadAfter-e.carriesEvery(u, r)))
 		}
 		if spared = e.spares(u, r, lastAt, s.waited, s.patience); !spared {
-			e.shutDownlink(u, doorNote{until: v.listened.Add(e.carriesEvery(r)), rank: r})
+			e.shutDownlink(u, doorNote{until: v.listened.Add(e.carriesEvery(u, r)), rank: r})
 		}
 	default:
 		spared = e.spares(u, junior, v.sparedDown, s.waited, s.patience)
@@ -174,6 +177,6 @@ func (e *Edge) sparesDownlink(slot int, isFrame bool) (spared bool) {
 func (e *Edge) thinDownlink(u *ue) {
 	if u.voice.sparedDown == e.now && u.voice.inCall {
 		r := e.rankOfDownlink(u)
-		e.shutDownlink(u, doorNote{until: e.now.Add(e.carriesEvery(r)), rank: r})
+		e.shutDownlink(u, doorNote{until: e.now.Add(e.carriesEvery(u, r)), rank: r})
 	}
 }

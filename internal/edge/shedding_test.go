@@ -72,6 +72,24 @@ var sheddingStories = []story{
 		r.wait(200 * ms)
 		r.require(len(p.down.heard) == p.down.sent, "%d frames of %d have arrived", len(p.down.heard), p.down.sent)
 	}},
+	{"a call between two UEs keeps a frame in 40 ms", func(r *rig) {
+		phones := []*phone{r.served(r.a1), r.served(r.a1)}
+		heard := 0
+		for n := range 150 {
+			if n == 100 {
+				r.a.SetHaste(3)
+				r.a.behindBy, heard = patience/2, len(phones[0].down.heard)
+			}
+			for i, from := range phones {
+				to := phones[1-i]
+				from.Send(r.packet(to, from.Address, to.Address, to.down.sent, true))
+				to.down.sent++
+			}
+			r.wait(20 * ms)
+		}
+		heard, r.a.behindBy = len(phones[0].down.heard)-heard, 0
+		r.require(heard >= 22 && heard <= 28, "it carries %d frames of 50", heard)
+	}},
 	{"it begins a call, and carries a little data", func(r *rig) { // bug 3380
 		p := r.served(r.a1)
 		r.ping(p)
