@@ -20,6 +20,8 @@ import (
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other.
 	slowSteal mono.Steal = 20
+	// One that loses uselessSteal could not carry a pressed edge's calls.
+	uselessSteal mono.Steal = 45
 	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
 	// So the next wait is worseFactor times as long, until worseForgotten has passed.
 	worseFor, worseFactor, worseForgotten = time.Second, 8, time.Hour
@@ -112,8 +114,7 @@ func (m *Member) compare() {
 		past.worseWait = worseFor
 	}
 	isDue := m.now.Sub(a.notWorseAt) >= past.worseWait
-	isSlow := mirror.steal >= slowSteal || a.shuns && mirror.steal >= mono.MuchSteal
-	a.shuns = a.pressed && isSlow && !isDue && own.lame == "" && a.givesWay == "" && !a.yielding
+	a.shuns = a.pressed && m.mirrorHoldsUp() && !isDue && own.lame == "" && a.givesWay == "" && !a.yielding
 	switch {
 	case a.givesWay != "" || m.Role() != Active || m.claims || a.wantsOut || !mirror.known || mirror.lame != "":
 	case own.lame != "":
@@ -122,6 +123,13 @@ func (m *Member) compare() {
 		a.givesWay = fmt.Sprintf("it %v; its mirror %v", own, mirror)
 		past.worseWait, past.gaveWayAt = min(worseFactor*past.worseWait, worseForgotten), m.now
 	}
+}
+
+// mirrorHoldsUp leaves out a mirror whose stalls are many, but short. That costs calls little, and is always there to take over.
+func (m *Member) mirrorHoldsUp() bool {
+	a, steal := &m.active, m.link.partner.health.steal
+	hasParted := a.pairAt != 0 && m.now.Sub(a.pairAt) < stallsFor
+	return steal >= uselessSteal || hasParted && steal >= slowSteal || a.shuns && steal >= mono.MuchSteal
 }
 
 // GivesWay returns the pairing in which the loop is to stop for a sounder mirror, and why, or else zero. The loop goes on if that changes.

@@ -150,6 +150,21 @@ func TestOnlyAPressedEdgeDoesWithoutAMirrorThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestAPressedEdgeKeepsAMirrorWhoseStallsAreShort(t *testing.T) {
+	y := settledToy(t, 3)
+	active, mirror := y.awaitPair(ms)
+	active.Member().SetPressed(true)
+	for range 150 {
+		mirror.Pause(14 * ms)
+		y.run(43 * ms)
+	}
+	steal := mirror.Member().Steal()
+	active.Die(time.Hour)
+	if y.run(100 * ms); steal < 20 || !mirror.Role().Serves() {
+		t.Errorf("the mirror loses %d%%, and is %v", steal, mirror.Role())
+	}
+}
+
 // Bug 4340.
 func TestAPressedMemberPairsWithASlowMirrorToGiveWayToIt(t *testing.T) {
 	for name, worsen := range map[string]func(*pairtest.Machine){
