@@ -26,6 +26,8 @@ const (
 	mostLinger, urgentFor = 4 * time.Millisecond, 250 * time.Millisecond
 	// With fewer than urgentCalls, packets are late for want of processors, which lingering would take too.
 	urgentCalls = records.Lanes * uesPerLane
+	// But a wait of stalledAfter leaves manyCalls a backlog, on a machine that is slow to wake a thread.
+	stalledAfter = 30 * time.Millisecond
 	// firstFrameTakes is how long a lane needs for that of a call which it has restored.
 	firstFrameTakes = 10 * time.Microsecond
 	// A UE has its lane before it calls, and all may call at once. The calls of uesPerLane then make about workPerThread in a turn.
@@ -41,7 +43,7 @@ type crew struct {
 	usual     [edge.Steps]time.Duration // for each unit of its size
 	least     time.Duration             // one of those three
 	urgent    bool
-	lateAt    mono.Time // when a packet of urgentCalls last was
+	lateAt    mono.Time // when a packet of urgentCalls last was, or the loop last stalled
 	shifts    uint64    // for which it has called helpers
 }
 
@@ -83,6 +85,13 @@ func (c *crew) help(thread int) {
 func (c *crew) dismiss() {
 	c.dismissed.Store(true)
 	c.bells.Ring(1, c.helpers)
+}
+
+// noteWait precedes heed. It takes the longest that a packet of the turn has waited.
+func (c *crew) noteWait(now mono.Time, waited time.Duration, calls int) {
+	if waited >= stalledAfter && calls >= manyCalls {
+		c.lateAt = now
+	}
 }
 
 // heed takes how the edge is, once a turn has read its packets.

@@ -70,3 +70,17 @@ func TestALongStepIsShared(t *testing.T) {
 		begun.Wait()
 	})
 }
+
+func TestHelpersLingerAfterAStallOnlyForManyCalls(t *testing.T) {
+	for _, each := range []struct {
+		waited  time.Duration
+		calls   int
+		lingers bool
+	}{{stalledAfter, manyCalls, true}, {stalledAfter, manyCalls / 2, false}, {lateAfter, manyCalls, false}} {
+		c, now := new(crew), mono.Time(time.Hour)
+		c.noteWait(now, each.waited, each.calls)
+		if c.heed(now, true, false, each.calls); c.urgent != each.lingers {
+			t.Errorf("%+v", each)
+		}
+	}
+}

@@ -126,6 +126,7 @@ func (l *loop) turn(limit mono.Time) {
 		now = l.readN3(now)
 	}
 	l.figures.shed += l.edge.Join(now)
+	l.crew.noteWait(now, l.waited, l.edge.Calls())
 	l.crew.heed(now, l.waited >= lateAfter || l.pressure.first.owed != bothWays, l.edge.MovesCalls(now), l.edge.Calls())
 	if !l.hasTime(now) {
 		l.figures.shed += l.edge.Carry(now)
