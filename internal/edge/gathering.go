@@ -9,10 +9,12 @@ import (
 )
 
 // A turn wakes six threads of the two members, and costs as much as about a hundred frames. So an edge with many calls or UEs waits
-// longer between turns. It does not near a call's handover, whose gap would grow at each step that waits for one.
+// longer between turns. It waits less near a call's handover, whose gap grows at each step that waits for one.
 const (
-	shortTurn = time.Millisecond
-	longTurn  = 4 * time.Millisecond
+	shortTurn   = time.Millisecond
+	movingTurn  = 2 * time.Millisecond // near a handover, with manyCalls
+	longTurn    = 4 * time.Millisecond
+	keepersTurn = 8 * time.Millisecond // with many copies, and no UE of its own
 	// manyCalls bring twenty frames in a shortTurn.
 	manyCalls = 200
 	// manyUEs, with the copies of other edges' UEs, bring something in nearly every turn.
@@ -22,15 +24,18 @@ const (
 
 // LeastTurn returns how long packets may now wait to share a system call and a datagram.
 func (s *Lanes) LeastTurn(now mono.Time) time.Duration {
-	if s.MovesCalls(now) {
-		return shortTurn
-	}
-	ues := 0
+	ues, hasOwn := 0, false
 	for _, l := range s.lanes {
 		ues += len(l.residents) + len(l.dormants)
+		hasOwn = hasOwn || l.population()+len(l.connections) > 0
 	}
-	if s.Calls() < manyCalls && ues < manyUEs {
+	switch moves, busy := s.MovesCalls(now), s.Calls() >= manyCalls; {
+	case moves && busy:
+		return movingTurn
+	case moves || !busy && ues < manyUEs:
 		return shortTurn
+	case !hasOwn:
+		return keepersTurn
 	}
 	return longTurn
 }
