@@ -1,21 +1,24 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/session"
 )
 
-// WindowOpens reports whether the plan has UEs begin to leave the edge within so long.
-func (s *Lanes) WindowOpens(now mono.Time, within time.Duration) bool {
-	return slices.ContainsFunc(s.lanes[:], func(l *lane) bool {
-		return slices.ContainsFunc(l.plan.moves, func(m session.Move) bool {
-			opens := l.plan.at(m.OpensUnixMs)
-			return now <= opens && opens <= now.Add(within)
-		})
-	})
+// sampledUEs is how many of a lane's are looked at. A storm has enough among them.
+const sampledUEs = 256
+
+// SoonLeaving returns a lower bound on the UEs whose windows open within so long.
+func (s *Lanes) SoonLeaving(now mono.Time, within time.Duration) (count int) {
+	for _, l := range s.lanes {
+		for _, u := range l.residents[:min(len(l.residents), sampledUEs)] {
+			if opens := l.plan.at(u.window.opensUnixMs); u.window.to != 0 && now <= opens && opens <= now.Add(within) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // Moves counts the UEs that have moved to or from the edge.

@@ -31,10 +31,6 @@ const (
 	showEvery = 100 * time.Millisecond
 	// A member that is told to end waits leavePatience at most for a takeover, its own or the other's.
 	leavePatience = time.Second
-	// An edge is in a storm if it has stormMoves between two of its reports, or a window opens within stormLead.
-	stormMoves, stormLead = 50, reportEvery * 3 / 2
-	// It has no time for a slow mirror until spareAfter has passed with no storm, and no packet that is stale.
-	spareAfter = 3 * time.Second
 	// lookEvery is how often a loop that must wait for the gate looks again.
 	lookEvery = 200 * time.Microsecond
 )
@@ -300,15 +296,9 @@ func (l *loop) keepDocuments() {
 	}
 }
 
-// storm is what the loop knew at its last report.
-type storm struct {
-	moves  uint64
-	isNear bool
-}
-
 // pressGate follows each turn's packets.
 func (l *loop) pressGate(now mono.Time) {
-	if l.gate != nil && (l.waited >= staleAfter || now < l.pressure.until || l.storm.isNear || l.edge.Moves()-l.storm.moves >= stormMoves) {
+	if l.gate != nil && l.strain.note(now, l.waited, now < l.pressure.until, l.edge.Calls(), l.edge.Moves()) {
 		l.gate.pressedUntil.Store(int64(now.Add(spareAfter)))
 	}
 }

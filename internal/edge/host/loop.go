@@ -59,7 +59,7 @@ type loop struct {
 	shown *standing // in its last report
 
 	awaitsLastPiece bool
-	storm           storm
+	strain          strain
 	namesMirrored   bool
 	mirrorNamesAt   mono.Time
 

@@ -20,7 +20,7 @@ import (
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other.
 	slowSteal mono.Steal = 20
-	// One that loses uselessSteal could not carry a pressed edge's calls.
+	// One that loses uselessSteal could not carry the calls that a sound member is pressed by.
 	uselessSteal mono.Steal = 45
 	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
 	// So the next wait is worseFactor times as long, until worseForgotten has passed.
@@ -127,9 +127,10 @@ func (m *Member) compare() {
 
 // mirrorHoldsUp leaves out a mirror whose stalls are many, but short. That costs calls little, and is always there to take over.
 func (m *Member) mirrorHoldsUp() bool {
-	a, steal := &m.active, m.link.partner.health.steal
+	a, mirror := &m.active, m.link.partner.health
 	hasParted := a.pairAt != 0 && m.now.Sub(a.pairAt) < stallsFor
-	return steal >= uselessSteal || hasParted && steal >= slowSteal || a.shuns && steal >= mono.MuchSteal
+	return mirror.steal >= uselessSteal && mirror.isSlowBeside(m.health()) || hasParted && mirror.steal >= slowSteal ||
+		a.shuns && mirror.steal >= mono.MuchSteal
 }
 
 // GivesWay returns the pairing in which the loop is to stop for a sounder mirror, and why, or else zero. The loop goes on if that changes.
