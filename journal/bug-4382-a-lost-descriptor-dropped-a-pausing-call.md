@@ -19,6 +19,8 @@
 
 No message changes. In the same run no call dropped, and the longest silence was 250 ms.
 
+**That was not enough for an edge with a queue.** It dated the death by when it had *read* the replica's last word, and so repeated nothing that it had sent between the two. It now goes by when that word came, and repeats a call's only frame whatever its age. In the rig, with a queue of 40 ms, two more calls of 96 had dropped.
+
 | not chosen | why |
 |---|---|
 | A call that pauses keeps both legs | One leg saves a quarter of the edge's loop: 175 and 199 µs for a call-second, against 246 and 258. Every real call pauses. |

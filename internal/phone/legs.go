@@ -116,7 +116,7 @@ func (p *phone) tendLegs() bool {
 		if carried && p.monitor.levelOf(p.now, p.second()) <= triage.SecondLegs {   // one that sheds some has no room for all as first legs
 			wanted = p.replicas.With(0, second)
 		}
-		p.replaceFirst(wanted, s.heardAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)
+		p.replaceFirst(wanted, s.cameAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)
 		return true
 	case narrow || first == second:
 		p.useLegs(wanted)

@@ -253,7 +253,7 @@ func (p *phone) eachRecent(since mono.Time, visit func(*sent)) {
 	r := &p.endInterval().flows.recent
 	for i := range r.ring {
 		s := &r.ring[(r.oldest+i)%len(r.ring)]
-		if s.lastAt < since || p.now.Sub(s.at) > recentFor {
+		if s.lastAt < since && !p.isOnlyFrame(s) || p.now.Sub(s.at) > recentFor {
 			continue
 		}
 		held := s.packet.Class == frame.Voice && p.flows.standing.Held(p.now) && !s.packet.Emergency()
@@ -262,6 +262,11 @@ func (p *phone) eachRecent(since mono.Time, visit func(*sent)) {
 			visit(s)
 		}
 	}
+}
+
+// isOnlyFrame reports whether a packet is all that a call has sent since a pause. It may have left later than its time says.
+func (p *phone) isOnlyFrame(s *sent) bool {
+	return s.lone && s.at == p.flows.voiceAt && p.inCall(p.now)
 }
 
 // repeat sends the packets since a time again. Their receivers drop those that they have.
