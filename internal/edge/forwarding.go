@@ -203,10 +203,10 @@ func (c *connection) mayHandBack() bool {
 // that is 100 ms after the UE has left, and the edge counts packets for seenWithin of those. A successor cannot know when that was.
 const staleAfter = 50 * time.Millisecond
 
-// isStale goes by a packet's arrival. A frame goes by the present, since nobody could play one that has waited long.
+// isStale goes by a packet's arrival. A frame may be the only one of a pause, but is of no use once its call has had another.
 func (e *Edge) isStale(c *connection, isVoice bool, waited time.Duration) bool {
 	if isVoice {
-		waited = 0
+		waited = min(waited, session.InCallFor)
 	}
 	return !c.relay.isLocal && (c.sentAt == 0 || e.now.Sub(c.sentAt)-waited > staleAfter)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge"
+	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
 )
@@ -21,7 +23,17 @@ func (d *direction) longestSilence(until mono.Time) (longest time.Duration) {
 
 // Bug 4382. One lost frame in a pause of speech is a silence of 320 ms, and an edge that is pressed keeps each call to one replica.
 func TestNoCallThatPausesDropsAsItsOnlyReplicaDies(t *testing.T) {
-	const calls, pairs, bound = 72, 24, 260 * ms
+	for name, queue := range map[string]time.Duration{"with no queue": 0, "as the edge falls behind its core": 40 * ms} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			killOnlyReplica(t, queue)
+		})
+	}
+}
+
+// killOnlyReplica has the edge read its core's datagrams so late, from just before then.
+func killOnlyReplica(t *testing.T, queue time.Duration) {
+	const calls, pairs = 72, 24
 	o := newOrbit(t)
 	o.pauses = true
 	all := o.provisioned(calls+2*pairs, admin.Subscriber{})
@@ -38,14 +50,43 @@ func TestNoCallThatPausesDropsAsItsOnlyReplicaDies(t *testing.T) {
 	}
 	o.a.afterTurn = func() { o.a.Pressed(o.Now()) }
 	o.wait(2 * second)
+	latency, reader := o.Latency, o.Topology.MeshAddress(o.a.id)
+	o.Latency = func(from, to netip.AddrPort) time.Duration {
+		if to == reader {
+			return latency(from, to) + queue
+		}
+		return latency(from, to)
+	}
+	o.a.behindBy = queue
+	o.wait(400 * ms)
 	dead := o.Topology.MeshAddress(federationtest.Plane.Shard().Node(0))
 	o.Drop = func(from, to netip.AddrPort) bool { return from == dead || to == dead }
 	o.wait(2 * second)
 	for _, p := range all {
 		for way, d := range map[string]*direction{"uplink": &p.up, "downlink": &p.down} {
-			if silence := d.longestSilence(o.Now()); silence > bound {
+			if silence := d.longestSilence(o.Now()); silence > 260*ms+queue {
 				t.Errorf("the %s of UE %d is silent for %v", way, p.index, silence)
 			}
 		}
 	}
+}
+
+// Bug 4383. The frame was counted just before its UE left, and came back from the gNB at once. The source was slow to read it.
+func TestAFrameThatIsHandedBackToABusyEdgeFollowsItsUE(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.forwardData()
+	p := r.served(r.a1)
+	for range 3 {
+		r.sendUp(p, true)
+		r.sendDown(p, p.Address, true)
+		r.wait(160 * ms)
+	}
+	r.commandEarly(p, r.b1, 200*ms)
+	r.wait(175 * ms)
+	r.a1.wakesAt, r.a.blindUntil = r.Now().Add(35*ms), r.Now().Add(90*ms)
+	r.sendDown(p, p.Address, true)
+	r.awaitArrival(p, r.b1)
+	r.require(r.a.count(edge.DownlinkPackets) == 4, "the source has sent only %d frames", r.a.count(edge.DownlinkPackets))
+	r.requireWhole(p, second)
+	r.requireBilledAsHeard(p)
 }
