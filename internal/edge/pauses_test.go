@@ -10,7 +10,9 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
 
 // longestSilence returns the longest time with no frame since a direction's first, whatever its sender did meanwhile.
@@ -89,4 +91,31 @@ func TestAFrameThatIsHandedBackToABusyEdgeFollowsItsUE(t *testing.T) {
 	r.require(r.a.count(edge.DownlinkPackets) == 4, "the source has sent only %d frames", r.a.count(edge.DownlinkPackets))
 	r.requireWhole(p, second)
 	r.requireBilledAsHeard(p)
+}
+
+// Bug 4384. A long retune stands for edges that are behind.
+func TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo(t *testing.T) {
+	const calls, slowness = 60, 160 * ms
+	o := newOrbit(t)
+	o.pauses = true
+	all := o.provisioned(calls, admin.Subscriber{})
+	for _, p := range all {
+		p.SwitchOn(o.a1.GNB)
+	}
+	o.wait(second)
+	for _, p := range all {
+		o.speakToFarEnd(p)
+	}
+	o.wait(2 * second)
+	o.network.Retune += slowness
+	for _, p := range all {
+		o.After(o.within(second), func() { o.a1.HandOver(p.UE, o.b1.GNB, nr.Completes) })
+	}
+	o.wait(2 * second)
+	for _, p := range all {
+		o.require(p.Handovers == 1, "UE %d has not moved", p.index)
+		if silence := max(p.up.longestSilence(o.Now()), p.down.longestSilence(o.Now())); silence > session.DropsAfter {
+			t.Errorf("UE %d has a silence of %v", p.index, silence)
+		}
+	}
 }

@@ -5,25 +5,12 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/federation"
 )
 
 // A gNB does not know which of its UEs are talking to each other, and hands each over in its own time. If one goes just after the
 // other, their silences become one of twice the length. If one goes to the ground first, the call's delay leaps by a feeder's.
 // So the edge times their HandoverCommands, as a core does the releases of phones.
-//
-// Any call's command also waits for a frame. A handover lengthens the time between two frames by as much as the last was old when the UE
-// left. So the command goes just behind whichever direction's frame follows the other's closely. On the way to the ground, uplink for
-// the data network gains more than it loses, and only the downlink counts.
 const (
-	// frameWait is how long after a frame the next is waited for. A fault can make it late, and a handover would add to that silence.
-	frameWait = 60 * time.Millisecond
-	// closeBehind is a little over half the time between two frames.
-	closeBehind = 11 * time.Millisecond
-	// partingLead favours the uplink of an end that goes apart. Its path grows by a crosslink, which its downlink had to cross anyway.
-	partingLead = 4 * time.Millisecond
-	// n3Lead keeps the command from overtaking that frame in the gNB.
-	n3Lead = time.Millisecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
@@ -119,87 +106,20 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 	if at > e.now {
 		u.voice.awaitedBy = nil
 		e.proxy.Sound(e.now, u.phone)
-		e.after(&u.timer, min(at.Sub(e.now), soundEvery), func() { e.commandAt(u, at) })
+		e.after(&u.timer, min(at.Sub(e.now), soundEvery), func() { e.commandAt(u, max(at, u.turn.notBefore)) })
 		return
 	}
+	e.deferPeer(u)
+	e.commandOnCue(u)
+}
+
+// deferPeer keeps the other end of a UE's call from going soon after it.
+func (e *Edge) deferPeer(u *ue) {
 	e.withPeer(u, func(peer *ue, _ *Edge) {
 		if peer != nil {
 			peer.turn.notBefore = e.now.Add(turnLength)
 		}
 	})
-	d, last := u.departure, max(u.voice.spoke, u.voice.listened)
-	if last == 0 || e.now.Sub(last) >= frameWait {
-		e.command(u, d.ready)
-		return
-	}
-	u.voice.awaitedBy = d
-	e.after(&u.timer, frameWait, func() { e.commandNow(u) })
-}
-
-// spoke follows an uplink frame of voice.
-func (e *Edge) spoke(u *ue) {
-	u.voice.spoke = e.now
-	if d := u.voice.awaitedBy; d != nil && d.company != together && !e.uplinkGains(u, d) && e.isBehind(u.voice.listened, closeBehind+d.uplinkLead()) {
-		e.cue(u, 0)
-	}
-}
-
-// listened follows a downlink frame, within the proxy.
-func (e *Edge) listened(u *ue) {
-	u.voice.listened = e.now
-	switch d := u.voice.awaitedBy; {
-	case d == nil:
-	case d.company == together:
-		e.withPeer(u, func(peer *ue, at *Edge) { e.cueBoth(u, peer, at) })
-	case e.uplinkGains(u, d) || e.isBehind(u.voice.spoke, closeBehind-n3Lead-d.uplinkLead()):
-		e.cue(u, n3Lead)
-	}
-}
-
-// uplinkLead returns how much more the uplink's frames count than the downlink's.
-func (d *departure) uplinkLead() time.Duration {
-	if d.company == apart {
-		return partingLead
-	}
-	return 0
-}
-
-func (e *Edge) uplinkGains(u *ue, d *departure) bool {
-	return e.goesToGround(d) && e.topology.AnchorOf(u.voice.peer) == 0
-}
-
-func (e *Edge) goesToGround(d *departure) bool {
-	return e.topology.Is(e.topology.CoreOfEdge(d.to), federation.Ground)
-}
-
-// isBehind reports whether a direction had its last frame within some time, or has paused. If not, its next is the better one to follow.
-func (e *Edge) isBehind(last mono.Time, within time.Duration) bool {
-	age := e.now.Sub(last)
-	return last == 0 || age <= within || age >= frameWait
-}
-
-// cueBoth follows a downlink frame of one of two ends that go together. peer may be nil.
-func (e *Edge) cueBoth(u, peer *ue, at *Edge) {
-	switch {
-	case peer == nil || peer.voice.awaitedBy == nil:
-		e.cue(u, n3Lead)
-	case e.isBehind(peer.voice.listened, closeBehind-n3Lead):
-		e.cue(u, n3Lead)
-		at.cue(peer, n3Lead)
-	}
-}
-
-// cue has a command that waits for a frame go after lead.
-func (e *Edge) cue(u *ue, lead time.Duration) {
-	if d := u.voice.awaitedBy; d != nil && d == u.departure {
-		e.promptly(&u.timer, lead, func() { e.commandNow(u) })
-	}
-	u.voice.awaitedBy = nil
-}
-
-func (e *Edge) commandNow(u *ue) {
-	u.voice.awaitedBy = nil
-	e.command(u, u.departure.ready)
 }
 
 // setInCall notes whether a UE is in a call.

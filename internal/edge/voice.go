@@ -29,6 +29,7 @@ type voiceWatch struct {
 	spoke     mono.Time  // when it last sent voice
 	listened  mono.Time  // and was last sent some
 	awaitedBy *departure // whose command waits for its next frame, or nil
+	cadence   cadence
 	inCall    bool
 	promised  bool             // a place, while it is handed to this edge
 	on        session.Networks // the sessions that carry the call
