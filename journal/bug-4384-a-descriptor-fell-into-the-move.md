@@ -1,0 +1,21 @@
+# Bug 4384: a slow handover dropped a pausing call where a steady one survived
+
+**Found by** a model developer of the nodes, among the drops of `standard-disaster` with 7,000 UEs on 16 processors.
+
+**How it showed.** Of 1,343 silences over 300 ms, 1,057 were near a handover. Typically the last descriptor had come up to 160 ms before the UE left, and the next fell into a move that took 140 to 250 ms.
+
+**Cause.** A command waits for a frame, so that the move begins when both directions have just been heard. A direction that had been quiet for 60 ms was left out of that. So a pausing call could begin its move with 160 ms of its 300 spent.
+
+**Fix.** `edge/cue.go` follows descriptors too.
+
+| the call | its command follows |
+|---|---|
+| Talks both ways | The frame that is close behind the other direction's, as before |
+| Pauses one way | The first frame of the other way after a descriptor |
+| Pauses both ways | The descriptor that is close behind the other's, so that neither is over 95 ms old |
+
+It follows a descriptor of the downlink by 15 ms, since a busy edge's command can overtake a frame. Only a call that has had two lone frames in a row counts as one that pauses. So a steady call whose core falls silent still goes after 60 ms.
+
+**Cost.** A pausing call's command waits up to 200 ms, and not 60. The second end of a call between two UEs waits as much longer.
+
+**Test.** `TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo` makes each move 160 ms slower. Before the fix 15 calls of 60 dropped, and now none does.
