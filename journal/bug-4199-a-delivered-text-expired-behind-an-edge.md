@@ -12,6 +12,8 @@
 | Ask native phones too | A phone that is off cannot answer, so nothing would ever be `expired`. Its core keeps its answer, and is already judged. |
 | **Ask the edge** | Chosen. |
 
+**A fault of the first version.** A model second reader rescued the UE between the end of the validity and the question. The rescuer knew of no letter, said so, and the text was `expired`. An answer now counts only under the epoch of the last delivery, and never for what was sent before a rescue or a new session.
+
 **Cost.** One round trip before a standard UE's letter expires, and up to 2 s if its edge is silent. A text that was sent towards a lost edge, and never arrived, is `unconfirmed` too.
 
 **Tests.** `TestADeliveredSMSDoesNotExpireBehindACutOffEdge`, `TestAnSMSExpiresIfItsEdgeSaysThatItsUEHasNotHadIt` and `TestATextExpiresOnlyIfNoAnswerCanBeOnItsWay`.

@@ -64,7 +64,10 @@ func (s *State) Correspondent(imsi session.IMSI) (c text.Correspondent, held boo
 	}
 	c = text.Correspondent{Number: text.Address(sub.msisdn.International().String()), Realm: s.realmOf(sub), Barred: sub.barred}
 	if l := s.sessions.Get(sub.latest); l != nil && !l.terminated {
-		c.Session, c.Address, c.Owner, c.Relayed = l.id, l.address, l.owner, l.secrets != nil
+		c.Session, c.Address, c.Owner, c.Epoch = l.id, l.address, l.owner, l.epoch
+		if l.secrets != nil {
+			c.Relayed, c.Rescued = true, l.secrets.rescued
+		}
 		for i, shard := range l.formerShards {
 			if core := l.recent[i].To; core != 0 {
 				c.Formers[i] = core.Shard(int(shard))

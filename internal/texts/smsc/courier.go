@@ -158,6 +158,7 @@ func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 		}
 		r.sentAt, extra = l.now, len(pieces)-1
 		l.noteSent(p, to.Owner, l.now, pieces[0].Last)
+		l.sent[p].to = to
 	}
 	step := min(r.tries, repeatSteps-1)
 	r.tries++ // it may wrap, which costs a few quick tries
@@ -206,7 +207,7 @@ func (l *Leader) expire(p text.Party) {
 	if mayDoubt && anyExpired(l.s.waitingFor(p), l.s.clock) && l.awaitsEdge(p, &to) {
 		return
 	}
-	if through := l.inDoubt(p); through != 0 && mayDoubt {
+	if through := l.inDoubt(p, &to); through != 0 && mayDoubt {
 		l.post.Propose(&text.ExpireInDoubt{Party: p, Through: through})
 	} else {
 		l.post.Propose(&text.Expire{Party: p})

@@ -25,6 +25,9 @@ type sentLetters struct {
 	through uint64
 	cores   []sentTo
 	edge    edgeWord
+	to      text.Correspondent // as it was at the last delivery
+	// orphaned is the number up to which they were sent to an edge that the UE has since left with no handover.
+	orphaned uint64
 }
 
 type sentTo struct {
@@ -63,6 +66,8 @@ func (l *Leader) noteInherited(p text.Party, to *text.Correspondent, at mono.Tim
 	for _, core := range append(to.Formers[:], to.Owner) {
 		if core != 0 {
 			l.noteSent(p, core, at, through)
+			l.sent[p].to = *to
+			l.sent[p].to.Rescued = 0 // any rescue may have followed
 		}
 	}
 }
@@ -71,6 +76,9 @@ func (l *Leader) noteInherited(p text.Party, to *text.Correspondent, at mono.Tim
 func (l *Leader) recipient(p text.Party) text.Correspondent {
 	to, _ := l.s.home.Correspondent(p.IMSI())
 	l.noteInherited(p, &to, cmp.Or(l.began, l.now), l.lastInherited)
+	if sent := l.sent[p]; sent != nil && sent.to.Relayed && to.Session != 0 && (to.Session != sent.to.Session || to.Rescued != sent.to.Rescued) {
+		sent.orphaned = sent.through
+	}
 	return to
 }
 
@@ -105,13 +113,14 @@ func (l *Leader) noteAnswer(p text.Party) {
 }
 
 // inDoubt returns the number up to which a subscriber's letters may have been delivered, or zero.
-func (l *Leader) inDoubt(p text.Party) uint64 {
+// Only the edge that was last sent them can say that they were not, since the next may lack its last state.
+func (l *Leader) inDoubt(p text.Party, to *text.Correspondent) uint64 {
 	sent := l.sent[p]
 	if sent == nil {
 		return 0
 	}
-	if w := &sent.edge; w.lost || w.asked.from != 0 && !w.answered || slices.ContainsFunc(sent.cores, l.mayKeepAnswer) {
+	if w := &sent.edge; w.lost || w.asked.from != 0 && (!w.answered || to.Epoch != sent.to.Epoch) || slices.ContainsFunc(sent.cores, l.mayKeepAnswer) {
 		return sent.through
 	}
-	return 0
+	return sent.orphaned
 }

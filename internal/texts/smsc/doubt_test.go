@@ -15,6 +15,22 @@ func TestATextExpiresOnlyIfNoAnswerCanBeOnItsWay(t *testing.T) {
 		NewLeader(h.b.State, h.b, 1<<32)
 	}
 	ends := func(h *homes) { h.b.session, h.b.served = 0, text.Correspondent{} }
+	// Some edge answers each question, after a change that comes so late.
+	answersAfter := func(late time.Duration, change func(*text.Correspondent)) func(*homes) {
+		return func(h *homes) {
+			h.b.onDeliver = func(m *text.Deliver) {
+				if m.Piece.First == 0 {
+					h.later = append(h.later, func() {
+						h.b.leader.Confirm(h.plane, &text.Confirm{Proof: text.Proof{IMSI: imsi(bob), Served: h.plane}})
+					})
+				}
+			}
+			for until := h.now.Add(late); h.now < until; h.run(time.Second) {
+				h.b.leader.Heard(h.now, h.plane)
+			}
+			change(&h.b.served)
+		}
+	}
 	for name, c := range map[string]struct {
 		relayed, planeIsHeard bool
 		meanwhile             func(*homes)
@@ -27,7 +43,10 @@ func TestATextExpiresOnlyIfNoAnswerCanBeOnItsWay(t *testing.T) {
 			h.run(10 * time.Second)
 			ends(h)
 		}, "code unconfirmed"},
-		"the UE deregisters": {true, true, ends, "code expired"},
+		"its edge has not delivered it":          {true, true, answersAfter(0, func(*text.Correspondent) {}), "code expired"},
+		"a rescuer has not":                      {true, true, answersAfter(0, func(c *text.Correspondent) { c.Epoch, c.Rescued = 2, 2 }), "code unconfirmed"},
+		"an edge that was never sent it has not": {true, true, answersAfter(16*time.Second, func(c *text.Correspondent) { c.Epoch = 2 }), "code unconfirmed"},
+		"the UE deregisters":                     {true, true, ends, "code expired"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHomes(t)

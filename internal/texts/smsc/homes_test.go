@@ -50,9 +50,10 @@ type centre struct {
 	h            *homes
 	has          map[session.IMSI]bool
 	gave         map[session.IMSI]session.ShardID
-	session      session.ID         // the one that it holds
-	ended        session.ID         // one of which it has the tab
-	served       text.Correspondent // says where that is
+	session      session.ID          // the one that it holds
+	ended        session.ID          // one of which it has the tab
+	served       text.Correspondent  // says where that is
+	onDeliver    func(*text.Deliver) // or nil
 	billed       []session.Usage
 	verdicts     []text.Saved
 	minutes      uint64
@@ -127,7 +128,11 @@ func (*centre) Full() bool { return false }
 
 func (c *centre) Append(_ session.ShardID, u *session.Usage) { c.billed = append(c.billed, *u) }
 
-func (*centre) ToCore(session.NodeID, *text.Deliver) {}
+func (c *centre) ToCore(_ session.NodeID, m *text.Deliver) {
+	if c.onDeliver != nil {
+		c.onDeliver(m)
+	}
+}
 
 func (*centre) Page(session.ID) {}
 

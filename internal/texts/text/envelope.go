@@ -351,6 +351,8 @@ type Correspondent struct {
 	Session session.ID
 	Address session.Address
 	Owner   session.ShardID
-	Relayed bool               // an edge speaks for its phone
-	Formers [3]session.ShardID // its last owners before that one. Some may be zero.
+	Relayed bool // an edge speaks for its phone
+	// Epoch is its latest, and Rescued that of its last rescue, or zero.
+	Epoch, Rescued session.Epoch
+	Formers        [3]session.ShardID // its last owners before that one. Some may be zero.
 }
