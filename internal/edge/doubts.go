@@ -19,6 +19,9 @@ import (
 // mayBeUnsent is how many of a process's last requests may not have left, or have been answered while nobody read N3.
 const mayBeUnsent = 3
 
+// roundsExcused is how many rounds after the last answer a successor bills with none: those on either side of a request whose answer nobody has read.
+const roundsExcused = 2
+
 // span is the rounds after one, up to another. They count from the edge's first process.
 type span struct{ after, upTo uint64 }
 
@@ -65,15 +68,6 @@ func (p *path) skippedBetween(earlier, later uint64) uint64 {
 // diedBetween reports whether there are requests between two rounds, and an earlier process's death explains why none was answered.
 func (p *path) diedBetween(earlier, later uint64) bool {
 	return earlier+1 < later && later <= p.doubted && earlier+1+mayBeUnsent >= p.doubted && (earlier > 0 || !p.down)
-}
-
-// roundsExcused returns how many rounds after the last answer a successor bills with none. The next request may never have left. If it did, and nobody
-// was reading, its answer is lost too.
-func (e *Edge) roundsExcused() uint64 {
-	if e.missedN3 {
-		return 2
-	}
-	return 1
 }
 
 // lastRequests returns how many are unsettled, if a death would explain that.

@@ -37,20 +37,19 @@ func misbilled(t *testing.T, least, most int, fault func(r *rig, p *phone)) {
 
 // Bugs 892 and 3144. The next process cannot know whether the first request in the cut had left.
 func TestACutThatEndsWhileTheEdgeIsAwayIsBilledForARoundOrTwo(t *testing.T) {
-	cutAndRestart := func(lasts time.Duration, missesN3 bool) func(r *rig, p *phone) {
+	cutAndRestart := func(lasts time.Duration) func(r *rig, p *phone) {
 		return func(r *rig, p *phone) {
 			r.a1.dead = true
 			r.trickle(p, lasts)
 			r.a.kill()
 			r.wait(10 * ms)
-			r.a1.dead, r.a.missedN3 = false, missesN3
+			r.a1.dead = false
 			r.a.resume()
 		}
 	}
-	t.Run("with its socket", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(20*ms), cutAndRestart(60*ms, false)) })
-	t.Run("without", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(40*ms), cutAndRestart(60*ms, true)) })
-	t.Run("before its path is down", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(100*ms, true)) })
-	t.Run("after", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(710*ms, true)) })
+	t.Run("as it begins", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(40*ms), cutAndRestart(60*ms)) })
+	t.Run("before its path is down", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(100*ms)) })
+	t.Run("after", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(710*ms)) })
 }
 
 // Bugs 892 and 2051.

@@ -313,7 +313,7 @@ func (e *Edge) settlePath(g *gnb) {
 			break
 		}
 		if p.diedBetween(p.answeredIn, a.round) {
-			p.Settled, lost = max(p.Settled, p.answeredIn+e.roundsExcused()), true
+			p.Settled, lost = max(p.Settled, p.answeredIn+roundsExcused), true
 		}
 		if lost {
 			if lastLost != 0 && p.Settled <= lastLost+fewRounds {
