@@ -8,8 +8,12 @@
 
 That left the texts of the one request, and its outside case delivered 11 texts of 10, where it had delivered 20. Taking a like text for a repeat would lose real ones.
 
-**The rest,** by a model developer of bills. The server need not know whether a like text is a repeat. It gives the newer submit the stuck one's place, and refuses the *older* for now. A client that has given up on that one ignores the refusal, and is told once of one text. One that meant two sends the refused one again. Either way as many are saved as are acknowledged.
+**A try that failed,** by a model developer of bills. A like submit took the stuck one's place, and the older was refused. Its test passed, but real Kannel still delivered 11 texts of 10 through an outage of 135 s. It presumably waits a minute between giving a submit up and repeating it, and the answer fell in that minute.
 
-**Left.** A client that closes its connection instead of repeating on it ends the request. Its text then comes twice only if the home had saved it just before the outage. So it does if the answer crosses the repeat. SMPP has no mark for a repeat, and the server keeps nothing.
+**The rest.** An answer that is 25 s late is not given. The server ends the connection, so the client must repeat the text whether or not it had given up. It keeps the answer for 3 minutes, and gives it to the next submit with the same bytes, on any connection. That need not be the repeat: as many are saved as are acknowledged either way. Real Kannel then delivered 10 texts of 10 through the same outage, in one run.
 
-**Tests.** `TestASubmitBehindAStuckRequestIsRefusedForNow` and `TestARepeatOfAStuckSubmitTakesItsPlace`.
+**Cost.** The client reconnects after such an outage, and can miss a receipt that comes before its repeat. If it never repeats, a like text within those 3 minutes is taken for the one that was delivered.
+
+**Left.** A client that closes its connection first ends the request. Its text then comes twice if the home had saved it just before the outage. So it does if the server restarts before the repeat.
+
+**Tests.** `TestASubmitBehindAStuckRequestIsRefusedForNow` and `TestARepeatOfATextThatWasSavedLateIsNotSavedAgain`.

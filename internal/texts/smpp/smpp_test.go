@@ -83,6 +83,7 @@ type home struct {
 	rejected   []string
 	failures   int // of TakeLetters, that are yet to come
 	stuckAfter time.Duration
+	lateAfter  time.Duration
 	asked      chan struct{} // if it is set, each SendTexts says so there, and waits for h's lock
 	level4     bool          // it cannot save a rejection
 }
@@ -150,7 +151,7 @@ func serve(t *testing.T, h *home) (dial func() esme) {
 	}
 	done := make(chan error)
 	go func() {
-		done <- (&Server{API: h, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), stuckAfter: h.stuckAfter}).Serve(t.Context(), listener)
+		done <- (&Server{API: h, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), stuckAfter: h.stuckAfter, lateAfter: h.lateAfter}).Serve(t.Context(), listener)
 	}()
 	t.Cleanup(func() {
 		if err := <-done; err != nil {
@@ -291,35 +292,28 @@ func TestASubmitBehindAStuckRequestIsRefusedForNow(t *testing.T) {
 	}
 }
 
-// Bug 4258. The client may have given up on the first, or may mean to send the same text again. Either way, it is told of as many as are saved.
-func TestARepeatOfAStuckSubmitTakesItsPlace(t *testing.T) {
-	h := &home{stuckAfter: time.Millisecond, asked: make(chan struct{}, 2)}
-	e := serve(t, h)().bind(bindTransmitter, "secret", statusOK)
-	submit := func(sequence uint32, body string) {
-		e.send(pdu{command: submitSM, sequence: sequence, body: (&message{destination: address{text: "1"}, data: []byte(body)}).bytes()})
-	}
-	expect := func(sequence uint32, s status) {
-		t.Helper()
-		if p := e.expect(submitSM|answerBit, s); p.sequence != sequence {
-			t.Fatalf("status %#x is for submit %d, and not %d", s, p.sequence, sequence)
-		}
-	}
+// Bug 4258. The client may have given up on its answer. It repeats the text, and then sends the same once more.
+func TestARepeatOfATextThatWasSavedLateIsNotSavedAgain(t *testing.T) {
+	h := &home{lateAfter: 500 * time.Millisecond, asked: make(chan struct{}, 2)}
+	dial := serve(t, h)
+	alarm := pdu{command: submitSM, body: (&message{destination: address{text: "1"}, data: []byte("alarm")}).bytes()}
+	e := dial().bind(bindTransmitter, "secret", statusOK)
 	h.Lock()
-	release := sync.OnceFunc(h.Unlock)
-	defer release()
-	submit(1, "alarm")
+	e.send(alarm)
 	<-h.asked
-	submit(2, "alarm")
-	expect(1, queueFull)
-	submit(3, "another")
-	expect(3, queueFull)
-	submit(4, "alarm")
-	expect(2, queueFull)
-	release()
-	expect(4, statusOK)
-	h.Lock()
-	defer h.Unlock()
-	if !slices.Equal(h.saved, []string{"alarm"}) {
-		t.Errorf("%q were saved", h.saved)
+	time.Sleep(h.lateAfter)
+	h.Unlock()
+	if p, err := readPDU(e); err == nil {
+		t.Fatalf("it is answered %+v", p)
+	}
+	e = dial().bind(bindTransmitter, "secret", statusOK)
+	for saved := 1; saved <= 2; saved++ {
+		e.send(alarm)
+		id := e.expect(submitSM|answerBit, statusOK).body
+		h.Lock()
+		if len(h.saved) != saved || string(id) != "alarm\x00" {
+			t.Errorf("%q were saved, and answer %d has the id %q", h.saved, saved, id)
+		}
+		h.Unlock()
 	}
 }
