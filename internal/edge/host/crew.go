@@ -17,7 +17,7 @@ import (
 // Each thread sleeps on one of some cpu.Bells. Go's scheduler would wake the helpers one by one, and move the loop to the thread of the last.
 // A loop whose packets are late has no time to wake them for each step. They then linger, each for as long as it has worked.
 const (
-	// Each thread of a step has so much work at least: while packets are late or calls are handed over, while helpers linger, and otherwise.
+	// Each thread of a step has so much work at least: while packets are late or signalling waits, while helpers linger, and otherwise.
 	// A lane's work costs more on a thread that has just woken, so it is shared only as far as a short step is worth that.
 	workPerThread, workInHaste, workAtEase = 400 * time.Microsecond, 100 * time.Microsecond, 2 * time.Millisecond
 	// The loop looks for the end of the last job for lingerFor before it sleeps.
@@ -94,15 +94,15 @@ func (c *crew) noteWait(now mono.Time, waited time.Duration, calls int) {
 	}
 }
 
-// heed takes how the edge is, once a turn has read its packets.
-func (c *crew) heed(now mono.Time, late, movesCalls bool, calls int) {
+// heed takes how the edge is, once a turn has read its packets. Each step of a call's handover counts as signalling that waits.
+func (c *crew) heed(now mono.Time, late, signallingWaits bool, calls int) {
 	if late && calls >= urgentCalls {
 		c.lateAt = now
 	}
 	switch c.urgent = now.Sub(c.lateAt) < urgentFor; {
 	case c.urgent:
 		c.least = workInHaste
-	case late || movesCalls:
+	case late || signallingWaits:
 		c.least = workPerThread
 	default:
 		c.least = workAtEase

@@ -42,15 +42,15 @@ func TestAStepHasNoThreadThatWouldNotShortenIt(t *testing.T) {
 func TestAStepIsSharedFurtherTheMoreItsLengthMatters(t *testing.T) {
 	c, now := &crew{helpers: 7}, mono.Time(time.Hour)
 	for _, each := range []struct {
-		late, movesCalls bool
-		calls, threads   int
-		lingers          bool
+		late, signallingWaits bool
+		calls, threads        int
+		lingers               bool
 	}{
 		{false, false, urgentCalls, 1, false}, {false, true, urgentCalls, 4, false}, {true, false, urgentCalls - 1, 4, false},
 		{true, false, urgentCalls, 8, true}, {false, false, urgentCalls, 8, true}, {false, false, urgentCalls, 1, false},
 	} {
 		now = now.Add(urgentFor / 2)
-		c.heed(now, each.late, each.movesCalls, each.calls)
+		c.heed(now, each.late, each.signallingWaits, each.calls)
 		if got := c.threadsFor(8, 4*workPerThread); got != each.threads || c.urgent != each.lingers {
 			t.Errorf("%+v has %d threads, and lingering is %v", each, got, c.urgent)
 		}

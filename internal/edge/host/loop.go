@@ -127,7 +127,7 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	l.figures.shed += l.edge.Join(now)
 	l.crew.noteWait(now, l.waited, l.edge.Calls())
-	l.crew.heed(now, l.waited >= lateAfter || l.pressure.first.owed != bothWays, l.edge.MovesCalls(now), l.edge.Calls())
+	l.crew.heed(now, l.waited >= lateAfter || l.pressure.first.owed != bothWays, l.unfinished || l.edge.MovesCalls(now), l.edge.Calls())
 	if !l.hasTime(now) {
 		l.figures.shed += l.edge.Carry(now)
 	}
