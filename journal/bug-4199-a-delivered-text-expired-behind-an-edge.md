@@ -18,6 +18,8 @@
 
 **Tests.** `TestADeliveredSMSDoesNotExpireBehindACutOffEdge`, `TestAnSMSExpiresIfItsEdgeSaysThatItsUEHasNotHadIt` and `TestATextExpiresOnlyIfNoAnswerCanBeOnItsWay`.
 
-## What no core can mend
+## What is left
 
 A UE that is rescued from a cut which holds its RP-ACK gets that SMS again. Take two histories: the cut begins just before the old edge is sent the letter, or just after the UE has had it. The home and the rescuer have the same inputs in both until the cut ends, and no message of TS 24.011 asks a UE what it has stored. So they must send it in both, in neither, or wait for an edge that may be dead. A word before each delivery would only move the doubt to that word's round trip. Baton sends it, as the manual says.
+
+A model second reader did not agree that this is beyond any core. To send it in neither, and report `unconfirmed`, would keep the promise. That would fail every text that was sent into a cut before a rescue, and was not built. So this part stays open.

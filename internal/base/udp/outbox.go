@@ -20,7 +20,7 @@ type Memory interface {
 // Label is its sender's note on a datagram, for the next process.
 type Label [2]uint64
 
-// Lasting, in a Label's first word, says that its datagram is better late than never.
+// Lasting is a bit of a Label's first word. It says that its datagram is better late than never.
 const Lasting = 1 << 35
 
 // Expires reports whether the datagram is dropped if it has waited too long.
