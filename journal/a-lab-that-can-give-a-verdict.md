@@ -130,6 +130,11 @@ This was written before pilot 6. One machine can rob whole processes, and shows 
 | Peak 3 | f67fcc4f | 65 | Fail | About a third | 123; 58,000 for the slowest 0.1% | It has no report: the script's limit of 530 s ended it as it checked the history. So no promise was judged, and these figures are the timesheets'. 92,722 idle UEs never moved, and 2.3 MB of 53 GB were not billed when the lab gave up. |
 | Peak 4 | f6874468 | 65 | Fail | At least 41,000 | 180; 39,700 | It has no report either, so no promise was judged: the check was ended after 300 s. 724,000 of 999,000 UEs moved within the window, and all but 7 in the end. The bills' total was 39 kB short of 52.5 GB. |
 | Pilot 5 | 138d9071 | 65 | Fail | 128 of 5,000 | 40; 254 | Every promise held, and the bills were exact. 713 UEs were stranded, for up to 6.1 s, and the storm took 10.7 s. One pod lost 33 to 42% of its time. So the peak was not played. |
+| Pilot 6 | 03e802e8, without PGO | 65 | Fail | 0 of 5,000 | 34; 93 | Only the bound of 50 ms was missed. The pods lost 2 to 7% of their time. Edges took 159 processor-seconds. |
+| Pilot 7 | 33cc7095, without PGO | 66 | Fail | 425 of 5,000 | 26; 81 | Every promise held, and the bills were exact. All drops, and 87 stranded UEs, were in a pod that lost 22%, while it paged. Its phones stalled too. Edges took 139 s, on other machines. |
+| Peak 5 | 4c5bdd7b | 65 | Fail | 5,840 of 100,000 | 34; 13,255 | The bills were exact. One pod broke `single_owner` once, `stale_rejected` 18 times and `atomic_handover` 6. See [its own entry](the-peaks-verdict.md). |
+
+[Two pods](the-peaks-verdict.md#why-a-pods-edges-are-queued) were also played eight times, with their threads placed in different ways.
 
 **Pilot 1.** Under full load every machine of 3 processors had 10 to 14% of its time stolen, and none stalled. The trial's bound of 10% refused all 15, and the script went on without them.
 So the spare pod ran every node, at 84% of its processors and 100,000 packets a second. Its nodes stalled for 400 to 560 ms before any fault, and shed 762,000 packets.
