@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/dataplane/pathtest"
-	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -55,12 +54,7 @@ func (c *twoLegs) speak() {
 // inInterval returns a call just after leg 0 has brought a frame, early in an interval.
 func inInterval(t *testing.T) *twoLegs {
 	t.Helper()
-	ground, plane := federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1}, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3}
-	topology, err := federation.New(federationtest.File(1<<15, ground, plane, plane))
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := &twoLegs{caller: newCallerIn(topology, true, 0, farHost, gatewayOfCall)}
+	c := &twoLegs{caller: newCallerIn(withThreeReplicas(t), true, 0, farHost, gatewayOfCall)}
 	c.writer = radio.NewWriter(c, 1)
 	for range 200 {
 		c.speak()

@@ -139,7 +139,7 @@ func (p *phone) noteLegs() {
 // watchLegs is tendLegs for an interval, which it may end.
 func (p *phone) watchLegs() {
 	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
-	if !iv.settled || a.up(p.now) != iv.up || p.keepsToOneReplica(a) != iv.narrow || iv.turns && p.now >= p.turnAt {
+	if !iv.settled || !p.voiceFlows(p.now) || a.up(p.now) != iv.up || p.keepsToOneReplica(a) != iv.narrow || iv.turns && p.now >= p.turnAt {
 		p.tendLegs()
 		p.noteLegs()
 	}

@@ -27,6 +27,7 @@ type caller struct {
 	core  *radio.Writer
 	now   mono.Time
 
+	down         session.ReplicaSet
 	intervals    bool // its edge lets it begin them
 	state, books []byte
 	steps        []Step
@@ -44,7 +45,7 @@ func (c *caller) Send(_ netip.AddrPort, data []byte) {
 	var r radio.Reader
 	for r.Reset(slices.Clone(data)); r.Next(); {
 		var packet frame.Packet
-		if r.Kind != radio.KindPacket {
+		if r.Kind != radio.KindPacket && r.Kind != radio.KindRepeat {
 			continue
 		}
 		if body, _ := r.Open(c.phone.cipher); packet.Parse(body) && !packet.Note() {
@@ -100,6 +101,36 @@ func (c *caller) endTurn() {
 	c.beam.TakeBooks(func(_ Index, books []byte, _ bool) { c.books, c.steps = slices.Clone(books), nil })
 }
 
+func withThreeReplicas(t *testing.T) *federation.Topology {
+	t.Helper()
+	ground, plane := federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1}, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3}
+	topology, err := federation.New(federationtest.File(1<<15, ground, plane, plane))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return topology
+}
+
+// troubleLegs has one of three replicas go down or come back now and then, or the edge be pressed.
+func (c *caller) troubleLegs(event int) {
+	shard, mon := c.phone.node.Shard(), &c.beam.monitor
+	switch {
+	case c.phone.shardSize() == 1:
+		return
+	case event >= 100 && event < 112:
+		c.down = 1 << (event % 3)
+	case event >= 112 && event < 130:
+		c.down = 0
+	case event == 130:
+		c.beam.Pressed(c.now)
+	}
+	for replica := range 3 {
+		mon.hear(c.now, shard.Node(replica), c.now)
+		mon.replica(shard.Node(replica)).SentAt = c.now // so it has room
+	}
+	mon.shard(shard).down = c.down
+}
+
 // figures is what a successor would go on from.
 type figures struct {
 	Spent            session.Spend
@@ -147,10 +178,10 @@ func (iv *interval) highestIn(marks []sourceMark) (highest [frame.Classes]frame.
 	return highest
 }
 
-// Two phones have the same call, with losses, copies, pauses, data, late proofs and write-offs, until the credit of some runs out.
+// Two phones have the same call, with losses, copies, pauses, data, changes of legs, late proofs and write-offs, until the credit of some runs out.
 // One counts each frame by itself. After every turn both have carried the same packets, and would leave a successor the same figures.
 func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
-	var frames, tallied, lone, loneTallied int
+	var frames, tallied, lone, loneTallied, turned int
 	for seed := range uint64(48) {
 		random := rand.New(rand.NewPCG(seed, 63))
 		allowance := [...]uint64{0, 1 << 30, 40_000 + random.Uint64N(80_000)}[seed%3]
@@ -159,7 +190,11 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 			id := session.NewID(federationtest.Ground.Shard(), 2)
 			far, origin, to = pathtest.Address(1), frame.Origin{ID: uint64(id), Epoch: 1, Credit: 1}, frame.PhoneIncarnation(id, 1)
 		}
-		both := [...]*caller{newCaller(true, allowance, far, to), newCaller(false, allowance, far, to)}
+		topology := federationtest.Small()
+		if seed%4 >= 2 {
+			topology = withThreeReplicas(t)
+		}
+		both := [...]*caller{newCallerIn(topology, true, allowance, far, to), newCallerIn(topology, false, allowance, far, to)}
 		do := func(f func(c *caller)) {
 			for _, c := range both {
 				f(c)
@@ -184,6 +219,8 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 			}
 			ack := frame.Ack{By: to, Credit: own.wallet.profile.Rating(), Taken: acked}
 			do(func(c *caller) { c.now = c.now.Add(wait) })
+			legs := own.replicas
+			do(func(c *caller) { c.troubleLegs(event) })
 			switch {
 			case turn%2 == 0:
 				do(func(c *caller) {
@@ -227,6 +264,12 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 				}
 				c.endTurn()
 			})
+			if own.replicas != legs {
+				turned++
+			}
+			if own.replicas != both[1].phone.replicas {
+				t.Fatalf("seed %d, turn %d: one has the legs %v, and the other %v", seed, turn, own.replicas, both[1].phone.replicas)
+			}
 			if !reflect.DeepEqual(both[0].carried, both[1].carried) {
 				t.Fatalf("seed %d, turn %d: one has carried %x, and the other %x", seed, turn, both[0].carried, both[1].carried)
 			}
@@ -242,6 +285,9 @@ func TestIntervalsChangeNeitherThePacketsNorWhatASuccessorFinds(t *testing.T) {
 	}
 	if tallied < frames/4 {
 		t.Errorf("only %d of %d frames were tallied", tallied, frames)
+	}
+	if turned < 100 {
+		t.Errorf("the legs changed only %d times", turned)
 	}
 	if loneTallied < lone/4 {
 		t.Errorf("only %d of %d lone Acks left an interval going", loneTallied, lone)
