@@ -44,6 +44,20 @@ About 1% of commands overtake the frame that they follow, which adds 20 ms. A cr
 
 So a longer lead is no cure, and was not kept. During seed 8101 the host withheld 147 and 289 s, and 6 and 2,134 calls dropped.
 
+## Calls that pause
+
+With `talk: 48%` the gap's p99.9 was 121 to 127 ms, and no frame was lost. The slowest were traced frame by frame in `standard-storm` with 3,000 UEs, of which 2,670 called.
+
+| gaps, ms | whose | cause |
+|---|---|---|
+| 83 to 127 | The lab's | [A frame that had been overtaken made the next pause count as a silence.](bug-4380-an-overtaken-frame-made-a-pause-a-gap.md) |
+| 67 to 88 | The product's | [The target of a caller who paused did not know where the other UE was.](bug-4381-a-pausing-callers-target-was-not-briefed.md) |
+| Up to 48, in the rig | The product's | [A descriptor fell into the move.](bug-4384-a-descriptor-fell-into-the-move.md) |
+
+With those three fixed, the same seed had a median of 16.8 ms, a p99.9 of 46.7 and a worst of 48, on 16 processors. What is left is a steady call's.
+
+**A wrong guess** was that descriptors were lost at handovers. None was, until an edge fell behind.
+
 ## What stands in the way
 
 **The bounds of 15 and 40 ms are still missed.** Even the rig's median is 15.5 to 17, and its worst 37.
