@@ -16,6 +16,10 @@
 
 It follows a descriptor of the downlink by 15 ms, since a busy edge's command can overtake a frame. Only a call that has had two lone frames in a row counts as one that pauses. So a steady call whose core falls silent still goes after 60 ms.
 
-**Cost.** A pausing call's command waits up to 200 ms, and not 60. The second end of a call between two UEs waits as much longer.
+**What it gained.** With 6,000 UEs on 16 processors, 228 calls dropped without it and 33 with it. That is one pair of runs. With 7,000 both builds collapsed.
 
-**Test.** `TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo` makes each move 160 ms slower. Before the fix 15 calls of 60 dropped, and now none does.
+**The first try waited only 200 ms.** With 10,000 UEs on 32 quiet processors, 11, 16 and 0 calls then dropped just after the leader's kill, at 300 to 330 ms, with hardly a frame lost. In the rig, a descriptor that [a dead replica had had](bug-4382-a-lost-descriptor-dropped-a-pausing-call.md) was given up just before it came, and so met the move too. That fits those drops, which were not traced. It now waits 280 ms.
+
+**Cost.** A pausing call's command waits up to 280 ms, and not 60. The second end of a call between two UEs waits as much longer. If the source's whole core dies in that wait, the move comes too late to save the call.
+
+**Test.** `TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo` makes each move 160 ms slower. Before the fix 15 calls of 60 dropped, and now none does. `TestNoMoveHoldsUpADescriptorThatIsAlreadyLate` adds a replica's death: with 200 ms two calls of 300 drop.

@@ -17,6 +17,8 @@ import (
 const (
 	// frameWait is how long after a frame the next is waited for. A fault can make it late, and a handover would add to that silence.
 	frameWait = 60 * time.Millisecond
+	// pauseWait is that for a frame of a pause. One that a dead replica had comes up to 120 ms late, and must not meet a move too.
+	pauseWait = 280 * time.Millisecond
 	// closeBehind is a little over half the time between two frames, and closeInPause between two of a pause.
 	closeBehind, closeInPause = 11 * time.Millisecond, 95 * time.Millisecond
 	// partingLead favours the uplink of an end that goes apart. Its path grows by a crosslink, which its downlink had to cross anyway.
@@ -47,7 +49,7 @@ type direction struct {
 
 func (e *Edge) directionOf(v *voiceWatch, last mono.Time, lone bool) direction {
 	age := e.now.Sub(last)
-	paused := last != 0 && v.cadence.pauses && age < session.InCallFor && (lone || age >= frameWait)
+	paused := last != 0 && v.cadence.pauses && age < pauseWait && (lone || age >= frameWait)
 	return direction{age: age, steady: last != 0 && age < frameWait && !paused, paused: paused}
 }
 
@@ -81,7 +83,7 @@ func (e *Edge) commandOnCue(u *ue) {
 	up, down, wait := e.uplinkOf(u), e.downlinkOf(u), frameWait
 	switch {
 	case up.paused || down.paused:
-		wait = session.InCallFor
+		wait = pauseWait
 	case !up.steady && !down.steady:
 		e.command(u, u.departure.ready)
 		return

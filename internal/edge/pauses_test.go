@@ -61,8 +61,7 @@ func killOnlyReplica(t *testing.T, queue time.Duration) {
 	}
 	o.a.behindBy = queue
 	o.wait(400 * ms)
-	dead := o.Topology.MeshAddress(federationtest.Plane.Shard().Node(0))
-	o.Drop = func(from, to netip.AddrPort) bool { return from == dead || to == dead }
+	o.killReplica()
 	o.wait(2 * second)
 	for _, p := range all {
 		for way, d := range map[string]*direction{"uplink": &p.up, "downlink": &p.down} {
@@ -95,10 +94,34 @@ func TestAFrameThatIsHandedBackToABusyEdgeFollowsItsUE(t *testing.T) {
 
 // Bug 4384. A long retune stands for edges that are behind.
 func TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo(t *testing.T) {
-	const calls, slowness = 60, 160 * ms
 	o := newOrbit(t)
 	o.pauses = true
-	all := o.provisioned(calls, admin.Subscriber{})
+	all := o.callers(60)
+	o.wait(2 * second)
+	o.network.Retune += 160 * ms
+	o.handOverAll(all, second)
+	o.wait(2 * second)
+	o.requireMoved(all, session.DropsAfter)
+}
+
+// Bug 4384. A descriptor that went to a dead replica is on its way by another when its call's turn comes.
+func TestNoMoveHoldsUpADescriptorThatIsAlreadyLate(t *testing.T) {
+	o := newOrbit(t)
+	o.pauses = true
+	all := o.callers(300)
+	o.a.afterTurn = func() { o.a.Pressed(o.Now()) }
+	o.wait(2 * second)
+	o.network.Retune += 60 * ms
+	o.handOverAll(all, 300*ms)
+	o.wait(300 * ms)
+	o.killReplica()
+	o.wait(second)
+	o.requireMoved(all, 270*ms)
+}
+
+// callers returns UEs that have begun calls to the data network.
+func (o *orbit) callers(count int) []*phone {
+	all := o.provisioned(count, admin.Subscriber{})
 	for _, p := range all {
 		p.SwitchOn(o.a1.GNB)
 	}
@@ -106,16 +129,25 @@ func TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo(t *testing.T) {
 	for _, p := range all {
 		o.speakToFarEnd(p)
 	}
-	o.wait(2 * second)
-	o.network.Retune += slowness
+	return all
+}
+
+func (o *orbit) handOverAll(all []*phone, within time.Duration) {
 	for _, p := range all {
-		o.After(o.within(second), func() { o.a1.HandOver(p.UE, o.b1.GNB, nr.Completes) })
+		o.After(o.within(within), func() { o.a1.HandOver(p.UE, o.b1.GNB, nr.Completes) })
 	}
-	o.wait(2 * second)
+}
+
+func (o *orbit) requireMoved(all []*phone, mostSilence time.Duration) {
 	for _, p := range all {
 		o.require(p.Handovers == 1, "UE %d has not moved", p.index)
-		if silence := max(p.up.longestSilence(o.Now()), p.down.longestSilence(o.Now())); silence > session.DropsAfter {
-			t.Errorf("UE %d has a silence of %v", p.index, silence)
+		if silence := max(p.up.longestSilence(o.Now()), p.down.longestSilence(o.Now())); silence > mostSilence {
+			o.Errorf("UE %d has a silence of %v", p.index, silence)
 		}
 	}
+}
+
+func (o *orbit) killReplica() {
+	dead := o.Topology.MeshAddress(federationtest.Plane.Shard().Node(0))
+	o.Drop = func(from, to netip.AddrPort) bool { return from == dead || to == dead }
 }
