@@ -186,3 +186,30 @@ func TestARouteThatWasLeftForAStallKeepsItsWindowUnlessItIsAtFault(t *testing.T)
 		}
 	}
 }
+
+// rob stops an edge for a share of its time, in pauses of 10 to 40 ms. Some come at the end of a turn, which then leaves late.
+func rob(d *node, share float64) {
+	n := d.net
+	pause := 10*ms + time.Duration(n.rand.Int64N(int64(30*ms)))
+	n.after(time.Duration(float64(pause)*(1-share)/share*(0.5+n.rand.Float64())), func() {
+		d.gateShutUntil = n.now.Add(pause + 2*ms)
+		n.after(time.Duration(n.rand.IntN(3))*ms, func() { d.hostStalledUntil = d.gateShutUntil })
+		n.after(pause, func() { rob(d, share) })
+	})
+}
+
+// Bug 4343. What gNBs had buffered goes as Bulk, whose acks wait for the stalls of both edges.
+func TestRobbedEdgesPassAStormsMessagesBesideALittleBulk(t *testing.T) {
+	for _, share := range []float64{0.3, 0.6} {
+		n, a, b := edgePair(t)
+		link := n.link(a.id.Core(), b.id.Core())
+		link.bitsPerS, link.queue = 200e6, 100*ms
+		rob(a, share)
+		rob(b, share)
+		n.every(20*ms, func() { a.send(b, Bulk, numbered(0, 100)) })
+		rate := urgentRate(n, a, b)
+		if t.Logf("%.1f MB/s with %v stolen", rate, share); rate < 7 {
+			t.Error("that is too little")
+		}
+	}
+}

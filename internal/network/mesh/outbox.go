@@ -334,7 +334,7 @@ func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {
 		return true
 	}
 	o := &p.streams.out[lane]
-	next, before, landed, acked := binary.BigEndian.Uint32(value[2:]), o.bytes, o.landed, 0
+	next, before, flying, landed, acked := binary.BigEndian.Uint32(value[2:]), o.bytes, o.inFlight, o.landed, 0
 	if int32(next-o.first) > int32(o.segments.len) {
 		return false
 	}
@@ -353,7 +353,8 @@ func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {
 		}
 	}
 	m.queuedBytes -= before - o.bytes
-	if lane == Bulk && o.landed > landed {
+	// An ack also waits for the stalls of both ends. A little Bulk has made no queue, so that must not slow a storm's Urgent.
+	if lane == Bulk && o.landed > landed && flying >= p.streams.out[Urgent].bytes {
 		p.streams.timeBulk(now, m.arrivedAt.Sub(o.landedLeft)-ackDelay)
 	}
 	if acked > 0 {
