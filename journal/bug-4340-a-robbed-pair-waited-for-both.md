@@ -14,6 +14,8 @@
 | Drop the stream too | It would save the mirror's time, but each return would cost a copy, and a planned restart would wait for one. Not built. |
 | Go by the mirror's stolen time alone | It gave up mirrors that cost nothing (4342). |
 
-**Cost.** Beside such a mirror, in a storm and for 3 s after it, the calls end with the active member's machine. Before, they did in 48% of that time. `baton status` says why, and `BatonEdgeUnmirrored` follows after a minute. A restart of the mirror is not done until the edge has time for it.
+A planned stop in a storm, with 30% stolen from both members and 157 calls, paired and yielded within 40 ms, and dropped none.
+
+**Cost.** Beside such a mirror, in a storm and for 3 s after it, the calls end with the active member's machine, and UEs with no copy elsewhere lose their sessions. Before, they did in 48% of that time. A model second reader killed the active member's machine at ten instants of the pair's simulation, with a quarter of the mirror's time stolen. Seven were taken over before, and none is now. That reader holds that this widens a limit, and would keep the old threshold of 45% in a storm that leaves the edge in time. `mirrorHoldsUp` is the place for that, and the gap beside a thief of 30% is what it would cost. `baton status` says why, and `BatonEdgeUnmirrored` follows after a minute. A restart of the mirror is not done until the edge has time for it.
 
 **Tests.** `TestOnlyAPressedEdgeDoesWithoutAMirrorThatIsSlow`, `TestAPressedEdgeKeepsAMirrorWhoseStallsAreShort`, `TestAPressedMemberPairsWithASlowMirrorToGiveWayToIt`, `TestAYieldWaitsOutTheStallOfAMirrorThatIsKnownToBeSlow` and `TestOnlyAStormOrALastingBacklogOfManyCallsStrainsAnEdge`. [The figures](a-robbed-edge.md) are with the other changes'.
