@@ -222,7 +222,10 @@ func (e *Edge) hasRoomToMove(l *line, to session.NodeID) bool {
 	if n := len(l.moving); n >= most && e.now.Sub(l.moving[n-most].at) < slowMove {
 		return false
 	}
-	return len(l.moving) < min(len(l.ues)/lineShare, owed) && e.proxy.TakesRequests(to, false) || !e.proxy.Congested(e.now, to)
+	if !e.proxy.TakesRequests(to, false) { // the move would fail at once, which only tells something of an edge that is away
+		return !e.proxy.Mesh().Reachable(to) && !e.proxy.Congested(e.now, to)
+	}
+	return len(l.moving) < min(len(l.ues)/lineShare, owed) || !e.proxy.Congested(e.now, to)
 }
 
 // isLateToMove reports whether a UE's satellite has set while it waits to move to an edge that answers. That edge will page it.

@@ -104,4 +104,16 @@ var stormStories = []story{
 		r.b.turnsEvery = 0
 		r.wait(5 * second)
 	}},
+	{"nor does any fail between the turns of a target that is far behind", func(r *rig) { // bug 4360
+		const crowd = 2500
+		r.sleepers(crowd, 7)
+		r.announce(r.a, r.b, 7, 2*second, 4*second)
+		r.wait(3300 * ms)
+		r.b.turnsEvery = 600 * ms
+		r.wait(3 * second)
+		r.b.turnsEvery = 0
+		r.Await(8*second, "all have moved", func() bool { return r.b.count(edge.IdleMovesIn) == crowd })
+		r.require(r.a.count(edge.IdleMovesFailed) == 0, "%d moves have failed", r.a.count(edge.IdleMovesFailed))
+		r.wait(5 * second)
+	}},
 }
