@@ -18,9 +18,9 @@
 | A leader read every request that waited in one turn, ahead of its followers' answers. It then had no quorum, dropped the requests, and renewed no lease. | Requests for secrets have a queue of their own in the control loop. A turn reads 256, after all else. It reads none while it has no quorum, or 4,096 commands are on their way into the log. |
 | A move was given up after 4 s, and the next attempt needed a spare. | An idle move waits for as long as its target keeps the UE, which is 30 s. It ends sooner if that edge is out of reach, or says that it has lost its records. |
 | A UE that woke under the target began its move again, at the back of the home's queue. | It waits for the move that is under way. |
-| A target that had a secret and no offer asked for another after 0.7 s. The home then withdrew the spare that was on its way. | It asks only when a later spare is offered. |
+| A target that had a secret and no offer asked for another after 0.7 s. The home then withdrew the spare that was on its way. | It asks only when a later spare is offered, or after 5.5 s. |
 | It also asked its core for the offer every 70 to 280 ms, and the core passed each request on to the home. | Those waits double, up to 1.1 s, or 280 ms for a call. |
-| A request was repeated after 0.7, 2.1 and 4.9 s, however many waited ahead of it. | A home answers in order. So a repeat goes only if a later request has been answered, or none for 1.5 s. |
+| A request was repeated after 0.7, 2.1 and 4.9 s, however many waited ahead of it. | A home answers in order. So a repeat goes only if a later request has been answered, or none for 1 s. The first version of that [stalled a storm](bug-4361-one-answer-held-back-all-repeats.md). |
 | A repeat that crossed its answer was logged again. | The leader answers it from what is logged. |
 
 The fixes were measured only together with real processes. Each has a test of its own count.

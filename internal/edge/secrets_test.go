@@ -90,6 +90,19 @@ func TestASlowHomeIsGivenNoMoreWorkThanAQuickOne(t *testing.T) {
 	}, federation.Access{}, nil)
 }
 
+// Bug 4361.
+func TestTheAnswerToOneRepeatedRequestHoldsBackNoOther(t *testing.T) {
+	play(t, []story{{"after a cut has lost them all", func(r *rig) {
+		crowd := r.sleepers(600, 7)
+		r.announce(r.a, r.b, 7, 2*second, second)
+		r.wait(2400 * ms)
+		r.cutOff(federationtest.Ground)
+		r.wait(5 * second)
+		r.Drop = nil
+		r.Await(4*second, "they have moved", func() bool { return r.b.Status().Registered == len(crowd) })
+	}}}, federation.Access{}, nil)
+}
+
 func TestAMoveThatWaitsForItsHomeBeginsAgainAtATargetThatHasLostItsRecords(t *testing.T) {
 	play(t, []story{{"at once", func(r *rig) {
 		crowd := r.sleepers(5, 7)

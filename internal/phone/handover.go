@@ -281,17 +281,18 @@ func (p *phone) inherit() {
 }
 
 // A core passes each request for an offer on to the home, until it has the grant. So a staged phone's repeats soon become rare.
-const offerDoublings = 4
+// After offerTries, which take over 5 s without a call, its grant has probably been withdrawn.
+const offerDoublings, offerTries = 4, 8
 
 // stepStaged asks for the secret, and then for the offer. It asks for another secret only
-// for a later offer, since the home would withdraw the spare that is on its way.
+// for a later offer or after long, since the home would withdraw the spare that is on its way.
 func (p *phone) stepStaged() {
 	r := p.relayed
 	switch {
 	case r.offered:
 		return
 	case p.now < p.retryAt:
-	case r.next == 0, r.offer != nil && r.offer.Grant.Epoch > r.next:
+	case r.next == 0, r.offer != nil && r.offer.Grant.Epoch > r.next, p.tries >= offerTries:
 		p.askSecret()
 		p.retryAt = r.askAt
 	default:

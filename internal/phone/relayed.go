@@ -299,6 +299,9 @@ func (p *phone) useSecret() {
 	if r.offer != nil && r.offer.Grant.Epoch == r.next {
 		p.offered(r.offeredBy, r.offer)
 	}
+	if p.staged() {
+		p.tries = 0
+	}
 	if p.state == searching {
 		p.retryAt = p.now
 		p.step()

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -17,7 +16,8 @@ const (
 	// After askAloneAfter with no other, a request goes at once.
 	askAloneAfter = 100 * time.Millisecond
 	// A home answers in order. So a request is not repeated while it answers earlier ones, unless it has then been silent for homeStalls.
-	homeStalls = 1500 * time.Millisecond
+	// The answer to a repeat shows nothing of that. It would keep those that were lost with it from being repeated.
+	homeStalls = time.Second
 )
 
 // secretBatch is the requests that wait. A phone repeats one that a takeover loses.
@@ -27,8 +27,11 @@ type secretBatch struct {
 	homes         map[session.ShardID]homeProgress
 }
 
-// sentRequest is when an arrival's request went to the home with a batch. It is zero unless that has yet to answer.
-type sentRequest struct{ firstAt, lastAt mono.Time }
+// sentRequest is an arrival's request that has gone to the home with a batch. It is zero unless that has yet to answer.
+type sentRequest struct {
+	at       mono.Time
+	repeated bool
+}
 
 // homeProgress is how far a home has come with the batches, and when it last answered.
 type homeProgress struct{ askedAt, answeredAt mono.Time }
@@ -53,7 +56,7 @@ func (p *Proxy) askForSecrets() mono.Time {
 	}
 	for _, m := range b.requests {
 		if a := p.awaiterOf(m.Held.ID, m.Number); a != nil && !p.waitsAtHome(m.Held.ID, a) {
-			a.request = sentRequest{cmp.Or(a.request.firstAt, p.now), p.now}
+			a.request = sentRequest{p.now, a.request.at != 0}
 			p.askForSecret(m)
 		}
 	}
@@ -73,7 +76,7 @@ func (p *Proxy) awaiterOf(id session.ID, number uint64) *arrival {
 // waitsAtHome reports whether an arrival's request has been sent, and its home has yet to come to it.
 func (p *Proxy) waitsAtHome(id session.ID, a *arrival) bool {
 	home := p.secrets.homes[p.topology.Issuer(id)]
-	return home.answeredAt != 0 && home.askedAt <= a.request.lastAt && p.now.Sub(home.answeredAt) < homeStalls
+	return home.answeredAt != 0 && home.askedAt <= a.request.at && p.now.Sub(home.answeredAt) < homeStalls
 }
 
 func (p *Proxy) askForSecret(m *peer.AskSecret) {
@@ -84,9 +87,11 @@ func (p *Proxy) askForSecret(m *peer.AskSecret) {
 func (p *Proxy) secretGiven(from session.NodeID, m *peer.Secret, creditIsSafe bool) {
 	if p.topology.MayHold(from.Shard(), m.Grant.ID) {
 		p.leaders[from.Shard()] = from.Replica()
-		if a := p.awaiterOf(m.Grant.ID, m.Number); a != nil && a.request.firstAt != 0 {
-			homes, home := p.secrets.homes, p.topology.Issuer(m.Grant.ID)
-			homes[home], a.request = homeProgress{max(homes[home].askedAt, a.request.firstAt), p.now}, sentRequest{}
+		if a := p.awaiterOf(m.Grant.ID, m.Number); a != nil {
+			if homes, home := p.secrets.homes, p.topology.Issuer(m.Grant.ID); a.request.at != 0 && !a.request.repeated {
+				homes[home] = homeProgress{max(homes[home].askedAt, a.request.at), p.now}
+			}
+			a.request = sentRequest{}
 		}
 		p.beam.TakeSecret(p.now, m, creditIsSafe)
 	}
