@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
+	"baton/internal/edge"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/proxy"
@@ -31,6 +32,9 @@ const (
 	showEvery = 100 * time.Millisecond
 	// A member that is told to end waits leavePatience at most for a takeover, its own or the other's.
 	leavePatience = time.Second
+	// An edge is in a storm for stormFor after stormMoves between two of its reports. It is behind for as long after it has shed packets,
+	// if it has backlogCalls. Fewer catch up at once after any stall.
+	stormMoves, stormFor, backlogCalls = 50, 3 * time.Second, 200
 	// lookEvery is how often a loop that must wait for the gate looks again.
 	lookEvery = 200 * time.Microsecond
 )
@@ -48,6 +52,7 @@ type gate struct {
 	frames          sync.Pool
 	yields, leaving atomic.Bool
 	stop            atomic.Bool
+	stormUntil      atomic.Int64
 	pressedUntil    atomic.Int64
 	stoppedIn       atomic.Uint64 // the last pairing in which it has given way
 
@@ -150,6 +155,7 @@ func (g *gate) run() {
 		batch := g.conn.Read(0, g.dueAt)
 		now := mono.Now()
 		m.Woke(now, sleptAt, g.dueAt)
+		m.SetStorm(now < mono.Time(g.stormUntil.Load()) && !g.leaving.Load())
 		m.SetPressed(now < mono.Time(g.pressedUntil.Load()) && !g.leaving.Load())
 		m.SetLame(g.addresses.Lame())
 		m.SetTopology(g.latest.Load())
@@ -296,10 +302,19 @@ func (l *loop) keepDocuments() {
 	}
 }
 
-// pressGate follows each turn's packets.
-func (l *loop) pressGate(now mono.Time) {
-	if l.gate != nil && l.strain.note(now, l.waited, now < l.pressure.until, l.edge.Calls(), l.edge.Moves()) {
-		l.gate.pressedUntil.Store(int64(now.Add(spareAfter)))
+// noteStorm follows each report.
+func (l *loop) noteStorm(now mono.Time, c *edge.Counters) {
+	moves := c[edge.HandoversIn] + c[edge.HandoversOut] + c[edge.IdleMovesIn] + c[edge.IdleMovesOut]
+	if l.gate != nil && moves-l.moves >= stormMoves {
+		l.gate.stormUntil.Store(int64(now.Add(stormFor)))
+	}
+	l.moves = moves
+}
+
+// noteShedding follows a turn that has shed packets.
+func (l *loop) noteShedding(now mono.Time) {
+	if l.gate != nil && l.edge.Calls() >= backlogCalls {
+		l.gate.pressedUntil.Store(int64(now.Add(stormFor)))
 	}
 }
 

@@ -165,7 +165,7 @@ func (l *loop) report(now mono.Time) {
 	l.shown = l.Health.standing.Load()
 	l.shown.describe(&r.report)
 	l.Health.last.Store(r)
-	l.strain.moves, l.strain.soonLeaving = l.edge.Moves(), l.edge.SoonLeaving(now, stormLead)
+	l.noteStorm(now, &status.Counters)
 	l.addresses.SetTags(l.front.Tags())
 	l.edge.Proxy().Report(now, r.report.Message(l.topology.LevelInForce()))
 	l.reportAt = now.Add(reportEvery)

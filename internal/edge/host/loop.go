@@ -59,7 +59,7 @@ type loop struct {
 	shown *standing // in its last report
 
 	awaitsLastPiece bool
-	strain          strain
+	moves           uint64 // at its last report
 	namesMirrored   bool
 	mirrorNamesAt   mono.Time
 
@@ -138,7 +138,9 @@ func (l *loop) turn(limit mono.Time) {
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed || l.pressure.haste(now) > 0 {
 		l.press(now)
 	}
-	l.pressGate(now)
+	if l.figures.shed > shed {
+		l.noteShedding(now)
+	}
 	l.edge.SetHaste(l.pressure.haste(now))
 	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)

@@ -56,6 +56,8 @@ type active struct {
 	yieldedAt mono.Time // when it first told its mirror so, in this pairing
 
 	notWorseAt mono.Time
+	inStorm    bool
+	outruns    bool // its mirror, in that storm
 	pressed    bool
 	shuns      bool   // its mirror, for being slow
 	givesWay   string // why, if it does

@@ -15,12 +15,12 @@ import (
 //	heavy loss   the mirror takes the active member for silent, since that may not hear it
 //	stolen time, or less loss: the active member yields after a while, and after longer each time.
 //
-// Every turn waits for the mirror, so a slow one adds its stalls to the active member's own. An edge that has no time to spare
+// Every turn waits for the mirror, so a slow one adds its stalls to the active member's own. An edge that already sheds packets
 // goes on without it, unless it needs that mirror to take over.
 const (
 	// A member is slow if it loses slowSteal of its time, and far more than the other.
 	slowSteal mono.Steal = 20
-	// One that loses uselessSteal could not carry the calls that a sound member is pressed by.
+	// In a storm, a slow mirror that loses uselessSteal is left unpaired. It could not carry the calls, and the UEs that move have copies at their targets.
 	uselessSteal mono.Steal = 45
 	// One that is worse yields once that has lasted worseFor. If its own work is the cause, the other will be as bad.
 	// So the next wait is worseFactor times as long, until worseForgotten has passed.
@@ -64,7 +64,10 @@ type machine struct {
 // SetLame says why packets for the edge's addresses cannot reach this machine, or nothing if they can.
 func (m *Member) SetLame(why string) { m.machine.lame = why }
 
-// SetPressed says whether the edge has no time to spare: it is in a storm, or behind with its packets.
+// SetStorm says whether many UEs are moving to or from the edge.
+func (m *Member) SetStorm(is bool) { m.active.inStorm = is }
+
+// SetPressed says whether the edge is so far behind that it sheds packets.
 func (m *Member) SetPressed(is bool) { m.active.pressed = is }
 
 // Woke takes each sleep of the Member's goroutine, which was to end at due.
@@ -114,7 +117,8 @@ func (m *Member) compare() {
 		past.worseWait = worseFor
 	}
 	isDue := m.now.Sub(a.notWorseAt) >= past.worseWait
-	a.shuns = a.pressed && m.mirrorHoldsUp() && !isDue && own.lame == "" && a.givesWay == "" && !a.yielding
+	a.outruns = a.inStorm && mirror.isSlowBeside(own) && mirror.isWorseThan(own) && (a.outruns || mirror.steal >= uselessSteal)
+	a.shuns = (a.outruns || a.pressed && m.mirrorHoldsUp()) && !isDue && own.lame == "" && a.givesWay == "" && !a.yielding
 	switch {
 	case a.givesWay != "" || m.Role() != Active || m.claims || a.wantsOut || !mirror.known || mirror.lame != "":
 	case own.lame != "":
@@ -127,10 +131,9 @@ func (m *Member) compare() {
 
 // mirrorHoldsUp leaves out a mirror whose stalls are many, but short. That costs calls little, and is always there to take over.
 func (m *Member) mirrorHoldsUp() bool {
-	a, mirror := &m.active, m.link.partner.health
+	a, steal := &m.active, m.link.partner.health.steal
 	hasParted := a.pairAt != 0 && m.now.Sub(a.pairAt) < stallsFor
-	return mirror.steal >= uselessSteal && mirror.isSlowBeside(m.health()) || hasParted && mirror.steal >= slowSteal ||
-		a.shuns && mirror.steal >= mono.MuchSteal
+	return hasParted && steal >= slowSteal || a.shuns && steal >= mono.MuchSteal
 }
 
 // GivesWay returns the pairing in which the loop is to stop for a sounder mirror, and why, or else zero. The loop goes on if that changes.

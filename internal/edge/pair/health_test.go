@@ -128,7 +128,34 @@ func TestASlowMemberGivesWayToASoundOneAndToNoOther(t *testing.T) {
 	}
 }
 
-// Bugs 4046 and 4340.
+// Bug 4046.
+func TestOnlyAStormLeavesAMirrorUnpairedThatHasLostMostOfItsTime(t *testing.T) {
+	for _, share := range []float64{0.25, 0.7} {
+		y := settledToy(t, 3)
+		active, mirror := y.awaitPair(ms)
+		mirror.Rob(share, always)
+		y.run(5 * time.Second)
+		y.awaitPair(time.Second)
+		active.Member().SetStorm(true)
+		y.run(100 * ms)
+		y.silence = 0
+		if y.run(2 * time.Second); (y.silence < 3*ms && strings.Contains(active.Trouble(), "too slow")) != (share > 0.5) {
+			t.Errorf("beside a mirror that loses %v it is silent for %v, and says %q", share, y.silence, active.Trouble())
+		}
+		active.Member().SetStorm(false)
+		y.awaitPair(time.Second)
+	}
+}
+
+// Bug 4342.
+func TestAStormAloneLeavesNoMirrorUnpairedThatIsAsSlowAsTheActiveMember(t *testing.T) {
+	y, active, _ := robbedToy(t, 0.5, 0.5)
+	active.Member().SetStorm(true)
+	y.run(time.Second)
+	y.awaitPair(time.Second)
+}
+
+// Bug 4340.
 func TestOnlyAPressedEdgeDoesWithoutAMirrorThatIsSlow(t *testing.T) {
 	for _, c := range []struct {
 		ofActive, ofMirror float64
