@@ -43,7 +43,7 @@ The changes went in together, so this is what each cause had counted, robbed:
 
 `TestACallSecondStoresNoMoreWhenItPausesOrItsEdgeIsLate` pins the books. It has steady, pausing, late, and pausing and late calls at 2.40, 2.45, 2.59 and 2.61. They had 3.83, 4.11, 3.85 and 4.65.
 
-**What the test of equivalence found.** An Ack of no bytes leaves a count with no name, and an interval's books named its Acks by that count. They now use the flow account's name. An Ack of more than was sent no longer fits an interval, since it has another edge's bytes.
+**What the test of equivalence found.** An Ack of no bytes leaves a count with no name, and an interval's books named its Acks by that count. They now use the flow account's name. An Ack of more than was sent no longer fits an interval, since it has another edge's bytes. With replicas that fail, it also showed that a frame after a long pause tended its legs differently.
 
 ## A frame's misses
 
@@ -68,8 +68,21 @@ Most drops of a late edge were not for want of time.
 
 **Not built:** thinning less for calls that pause. The last 80 ms of a spurt can be shed before a pause of 160, which leaves 60 for lateness. With 773,000 frames shed, phones saw about 100 such silences, beside 2,430 drops that came after the lanes. To keep each call's newest shed frame would cost a copy and a timer.
 
+## All of it together
+
+`standard-disaster` with 10,000 UEs and `run_for=15s`, in turn on 32 quiet processors: 3780e1fa, and the same with these changes taken out. It lacks the last, for calls between UEs.
+
+| seed | edges' processor-seconds: without; with | gap's p99.9, ms | calls dropped |
+|---|---|---|---|
+| 43101, whose first run lost 41 s to its host | 70.0; 65.9 | 123; 53 | 4; 0 |
+| 43102 | 67.8; 64.6 | 57; 59 | 0; 0 |
+| 43103 | 78.4; 52.5 | 62; 54 | 0; 0 |
+
+So an edge that keeps up takes about 8% less, by the medians. **Those 10,000 calls are carried without these changes too,** by the loop's own.
+
 ## What stands in the way
 
+- **In a storm a robbed edge still stores about 6 to 10 books for each of its calls** in `standard-storm`, where idle UEs' data and moves are among them. It sheds 30% of all frames there.
 - **A thinned call costs half to two thirds of a whole one,** with a fifth of its frames. A quarter of that is its two reports a second, which bound what a death leaves unbilled.
-- **A frame touches about 30 cache lines,** and waits for them for 30% of its time in the lanes. No other line of the profile has 2%. A tighter layout would save about five lines.
+- **A frame touches about 30 cache lines,** by their sizes, and waits for them for 30% of its time in the lanes. No other line of the profile has 2%. A tighter layout would save about five lines.
 - **Dialling is no longer dear in the lanes.** In its second, 6,000 calls took 2.7 processors at the edges, and 2.1 afterwards. With several routes and no default one, as in the lab, each call also holds its first frames while it asks for its gateway.
