@@ -115,10 +115,13 @@ func (h *Health) Ready() error {
 	}
 }
 
-// Role returns what the process is to its edge. An edge of one node is alone.
+// Role returns what the process is to its edge. An edge of one node is alone, once it serves.
 func (h *Health) Role() string {
 	if s := h.standing.Load(); s != nil {
 		return s.role.String()
+	}
+	if h.last.Load() == nil {
+		return pair.Empty.String()
 	}
 	return pair.Alone.String()
 }

@@ -23,3 +23,12 @@ func TestAMirrorThatCannotServeCountsAsNoneAndIsNotYieldedToInARestart(t *testin
 		}
 	}
 }
+
+// Bug 4344.
+func TestAProcessThatIsStartingDoesNotSayThatItServes(t *testing.T) {
+	var h Health
+	starting := h.Role()
+	if h.last.Store(new(reading)); starting != "waiting" || h.Role() != "alone" {
+		t.Errorf("it is %s, and then %s", starting, h.Role())
+	}
+}
