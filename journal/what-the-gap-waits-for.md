@@ -54,7 +54,9 @@ With `talk: 48%` the gap's p99.9 was 121 to 127 ms, and no frame was lost. The s
 | 67 to 88 | The product's | [The target of a caller who paused did not know where the other UE was.](bug-4381-a-pausing-callers-target-was-not-briefed.md) |
 | Up to 48, in the rig | The product's | [A descriptor fell into the move.](bug-4384-a-descriptor-fell-into-the-move.md) |
 
-With those three fixed, the same seed had a median of 16.8 ms, a p99.9 of 46.7 and a worst of 48, on 16 processors. What is left is a steady call's.
+With those three fixed, the same seed had a median of 16.8 ms, a p99.9 of 46.7 and a worst of 48, on 16 processors. Its worst were all on the way to the ground.
+
+At full size on those 16 processors, which is half of what it is meant for, one run had 21.0, 67.1 and 110. **So the target of 60 is not yet shown at full size.**
 
 **A wrong guess** was that descriptors were lost at handovers. None was, until an edge fell behind.
 
