@@ -26,7 +26,7 @@ It came again in two runs with 60% stolen, which took 20 and 27 s, and in one wi
 
 ## 4343: a late ack of Bulk passed for a queue
 
-**Wrong guess.** 4341 was taken for the whole cause. The other three runs had its fix.
+**Wrong guess.** 4341 was taken for the whole cause. The other three runs had its fix. They also had [4361](bug-4361-one-answer-held-back-all-repeats.md), which can stall idle moves for as long, and which the first run had not.
 
 **Cause.** Traces of sound runs showed queues of 20 to 60 ms from source to target, even with 19 kB in flight, and hardly any the other way. Only that way carries Bulk: what gNBs had buffered. The round trip of Bulk's latest ack overrules the reports' for 100 ms, since routers may let marked datagrams pass a queue. But it includes the stalls of both edges, which the reports' does not. A large window never limits, and so is never cut. One that a change of route has made small is cut again and again.
 
@@ -36,4 +36,4 @@ It came again in two runs with 60% stolen, which took 20 and 27 s, and in one wi
 
 **Test.** `TestRobbedEdgesPassAStormsMessagesBesideALittleBulk`.
 
-**What is left.** Three full runs with 30% stolen then had storms of 7.4 s at most. Without this fix one of three took 15.7 s, but the part of its trace that was kept shows no shut window. So few runs cannot show that the stall is gone.
+**What is left.** Three full runs with 30% stolen then had storms of 7.4 s at most. Without this fix one of three took 15.7 s, but the part of its trace that was kept shows no shut window. Four more at 30% had no stall either. So few runs cannot show that it is gone.
