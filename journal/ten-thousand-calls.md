@@ -1,6 +1,6 @@
 # Ten thousand calls behind one edge
 
-**The problem.** In `standard-disaster` one edge collapsed at 7,500 calls, while all edges together used three processors of 32. The target was 10,000 with none dropped, and the aim 25,000. **The target is met, and the aim is missed.**
+**The problem.** In `standard-disaster` one edge collapsed at 7,500 calls, while all edges together used three processors of 32. The target was 10,000 with none dropped, and the aim 25,000. **The edge now keeps up with 10,000, but not every run is clean, and the aim is missed.**
 
 Earlier work had only profiles, which do not show a loop that waits. [A stopwatch](paths/time-the-loop.py) now gives the loop's wall time by part. "Quiet" below is 32 EPYC processors that did nothing else. "Full" is 16, which the scenario fills. No build had PGO, and each figure is from one run.
 
@@ -38,6 +38,23 @@ Reading, sorting and merging take 18 to 21 µs a call-second. That is about 80 p
 | An edge with 200 calls waits 2 ms between turns near a handover, and not 1. | Quiet: 78.7 s against 81.1. The gap's median was 21.2 ms against 20.0, and its p99.9 47.8 against 46.6. |
 
 The third row's figures come from two runs that changed between the designs every 50 ms. That compares them under the same load, but flatters one that leaves work to the next: with no sharing at all the edge seemed to need half the time.
+
+## The whole, with new seeds
+
+On the quiet machine, with that day's other changes up to these:
+
+| | before | after |
+|---|---|---|
+| `standard-disaster` at 10,000: calls dropped | | 11, 16, 0 |
+| Its frames lost | | 35, 0, 0 |
+| `quick-storm`, cut to 11 s: the gap's p99.9, ms | 103, 94, 73 | 68, 83, 60 |
+| Its edges' time, s | 32.2, 29.1, 27.6 | 24.3, 25.7, 24.4 |
+| Its longest storm, s | 3.7, 3.3, 2.9 | 2.4, 2.8, 8.3 |
+| Its stranded UEs | None | 0, 4,371, 9,270 |
+
+Those drops were silences of 300 to 330 ms, in the seconds after the leader's kill. The runs did not yet have the fixes of 4383 and 4384, for calls that pause.
+
+**The stranded UEs are a step back, and were not traced.** In the second run pages waited 2 s. A step with a backlog of signalling was then shared as little as an easy one, which has since been changed, and not timed. In the third, idle UEs stayed at their source for 6 s beyond their window.
 
 ## What lost
 
