@@ -1,6 +1,6 @@
 # Ten thousand calls behind one edge
 
-**The problem.** In `standard-disaster` one edge collapsed at 7,500 calls, while all edges together used three processors of 32. The target was 10,000 with none dropped, and the aim 25,000. **The edge now keeps up with 10,000, but not every run is clean, and the aim is missed.**
+**The problem.** In `standard-disaster` one edge collapsed at 7,500 calls, while all edges together used three processors of 32. The target was 10,000 with none dropped, and the aim 25,000. **The target is met, and the aim is missed.**
 
 Earlier work had only profiles, which do not show a loop that waits. [A stopwatch](paths/time-the-loop.py) now gives the loop's wall time by part. "Quiet" below is 32 EPYC processors that did nothing else. "Full" is 16, which the scenario fills. No build had PGO, and each figure is from one run.
 
@@ -31,7 +31,7 @@ Reading, sorting and merging take 18 to 21 µs a call-second. That is about 80 p
 | A lane is added for each 512 UEs, and not 4,096. A UE has its lane before it calls, so only the load that it *could* make can decide. `standard-storm` had all eight already. | Quiet, 10,000: 447 dropped, and 9,163 while the host withheld 67 s. Before, 9,712 on a host that withheld 98 s. |
 | While packets of 4,096 calls or more are late, a helper stays awake for the next step, for twice as long as it has worked. The lab gives an edge 12 threads, and not 9, so that a collection takes no helper's. | Quiet, 10,000: none dropped in two runs. At 14,000, 11,713 against 13,723. |
 | A turn that has time makes one step of packets and signalling. | Steps that woke helpers fell from 389 to 234 a second, and a turn's length from 2.9 to 2.5 ms. Away from handovers, processor time fell by 2 to 8%. |
-| Away from handovers, a thread gets 2 ms of work at least, and not 0.4 or 0.1. | Full, one storm of `standard-storm`, with the row above: 46.8 s, 40.6 with 1 ms, and 37.8 with 2. Quiet, the whole scenario: 88.0 and 86.5 s, while the nodes' rose by 5%. |
+| While no call moves and no signalling waits, a thread gets 2 ms of work at least, and not 0.4 or 0.1. | Full, one storm of `standard-storm`, with the row above: 46.8 s, 40.6 with 1 ms, and 37.8 with 2. Quiet, the whole scenario: 88.0 and 86.5 s, while the nodes' rose by 5%. |
 | The front sorts the next packets while the lanes carry the last. Each lane drops at its own door, whose look-ups had been half of the sorting in a collapse. | Sorting N3 in a collapse fell from 5% to 2. Only with the rows above and below, quiet: 12,000 dropped none against 187, and 15,000 dropped 2,246 against 6,615. |
 | One system call wakes all of a step's helpers. On a full machine the first had taken the loop's processor, so they began one after the other. | Full, 10,000: 7,156 dropped against 8,182, and frames lost fell from 1.26 to 0.70 million. Waking still took a fifth to a third, since the loop is still displaced once. |
 | An edge that only keeps copies waits 8 ms between turns. | Quiet: the edges took 0.88 of the nodes' time. Two runs without it had 0.86 and 0.95, so only the count of turns shows a gain: half as many at such an edge. |
@@ -41,20 +41,22 @@ The third row's figures come from two runs that changed between the designs ever
 
 ## The whole, with new seeds
 
-On the quiet machine, with that day's other changes up to these:
+On the quiet machine, with all other changes up to each commit. The first two columns' `quick-storm` was cut from 14 s to 11.
 
-| | before | after |
-|---|---|---|
-| `standard-disaster` at 10,000: calls dropped | | 11, 16, 0 |
-| Its frames lost | | 35, 0, 0 |
-| `quick-storm`, cut to 11 s: the gap's p99.9, ms | 103, 94, 73 | 68, 83, 60 |
-| Its edges' time, s | 32.2, 29.1, 27.6 | 24.3, 25.7, 24.4 |
-| Its longest storm, s | 3.7, 3.3, 2.9 | 2.4, 2.8, 8.3 |
-| Its stranded UEs | None | 0, 4,371, 9,270 |
+| | 03e802e8 | 47b4f4c1 | b213d64e |
+|---|---|---|---|
+| `standard-disaster` at 10,000: calls dropped | | 11, 16, 0 | 0, 0, 0 |
+| Its frames lost | | 35, 0, 0 | 0, 0, 0 |
+| Its gap's p99.9, ms | | 311, 296, 49 | 50, 64, 65 |
+| `quick-storm`: the gap's p99.9, ms | 103, 94, 73 | 68, 83, 60 | 200, 62, 59; and 77, 69, 77 |
+| Its longest storm, s | 3.7, 3.3, 2.9 | 2.4, 2.8, 8.3 | 4.5, 3.2, 2.7; and 3.5, 3.0, 2.9 |
+| Its stranded UEs | None | 0, 4,371, 9,270 | None in six |
 
-Those drops were silences of 300 to 330 ms, in the seconds after the leader's kill. The runs did not yet have the fixes of 4383 and 4384, for calls that pause.
+The last column has the same seeds, and three more for `quick-storm`. The host withheld 28 s from the two runs that gave 200 and 77 ms.
 
-**The stranded UEs are a step back, and were not traced.** In the second run pages waited 2 s. A step with a backlog of signalling was then shared as little as an easy one, which has since been changed, and not timed. In the third, idle UEs stayed at their source for 6 s beyond their window.
+The drops were silences of 300 to 330 ms after the leader's kill, and went with the fixes of 4382 to 4384.
+The 4,371 were still being paged when the shortened run ended, as happens to 03e802e8 on three processors too.
+The 9,270 stayed at their source for 6 s. That run was not kept, and two causes fit it, which were both removed. One is 4361. **The other was this work's:** a step was shared as little as an easy one while signalling waited, so on the full machine a target's turns took 8 ms and left signalling its least share. Such a step now gives each thread 0.4 ms. Its cost in `standard-storm` was not timed.
 
 ## What lost
 
