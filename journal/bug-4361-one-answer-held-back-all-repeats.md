@@ -6,6 +6,8 @@
 
 **Fix.** Only the answer to a request that was sent once counts, and for 1 s. After a cut of 5 s, 600 moves end within 4 s, where they took 26.
 
+It was not shown that the storm which was seen had lost any request. Two replays on 16 processors lost none, and still took 6.1 and 8.1 s: the target shared too few steps among its threads, and signalling got its least share. With that changed too, one took 4.0 s and stranded nobody.
+
 **The same mistake elsewhere.** That fix also took away the timer by which a target asked for another secret. If its grant was withdrawn twice in one attempt, it would have waited for 30 s. It now asks after eight requests for the offer, which take 5.5 s, or 1.5 s for a call. That case was only reasoned, and has no test.
 
 **Test.** `TestTheAnswerToOneRepeatedRequestHoldsBackNoOther`.

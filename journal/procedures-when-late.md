@@ -48,6 +48,7 @@ They got an eighth of signalling's share whenever a packet had waited 20 ms, as 
 | The second, with that hour's cheaper calls and copies | 1,198 | 0.65 | 0 |
 
 The third was the advice, and lost: packets then waited long enough to be shed.
+Pages now make each piece of signalling longer, so idle moves that are still late get fewer pieces. What that costs `quick-storm` was not measured by itself.
 
 ## Copies
 
