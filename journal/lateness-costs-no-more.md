@@ -68,6 +68,13 @@ Most drops of a late edge were not for want of time.
 
 **Not built:** thinning less for calls that pause. The last 80 ms of a spurt can be shed before a pause of 160, which leaves 60 for lateness. With 773,000 frames shed, phones saw about 100 such silences, beside 2,430 drops that came after the lanes. To keep each call's newest shed frame would cost a copy and a timer.
 
+## Are the bills still right?
+
+A model tester once saw 89 wrong bills, up to 16 frames either way, in pausing calls between UEs at a pair that stalled. Its record was not kept. Longer intervals were a suspect, and **the cause was not found.**
+
+- Five runs of that case on two or three processors did not repeat it. Four were exact. One left 228 bills a frame short, on average, which is what a takeover may cost.
+- `TestSuccessorsBillPausingCallsBetweenUEsExactlyThoughTheirEdgeIsLate` is exact through 60 takeovers. Through 1,500 it left one frame of 190,000 unbilled, and the same with no intervals at all. That frame was not traced.
+
 ## All of it together
 
 `standard-disaster` with 10,000 UEs and `run_for=15s`, in turn on 32 quiet processors: 3780e1fa, and the same with these changes taken out. It lacks the last, for calls between UEs.

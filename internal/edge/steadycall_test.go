@@ -74,3 +74,47 @@ func TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone(t *testing.T) {
 	r.wait(2 * second)
 	r.requireExactBills()
 }
+
+// Intervals last through pauses, changes of legs and shedding, so takeovers find them in all of those.
+func TestSuccessorsBillPausingCallsBetweenUEsExactlyThoughTheirEdgeIsLate(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.provisioned(3, admin.Subscriber{})
+	r.provisioned(5, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 24})
+	for _, p := range r.phones {
+		r.switchOn(p, r.a1)
+	}
+	over := false
+	for i, from := range r.phones {
+		to, turn := r.phones[i^1], 29*i
+		var frame func()
+		frame = func() {
+			if turn++; turn%104 < 50 || turn%8 == 0 {
+				from.Send(r.packet(to, from.Address, to.Address, to.down.sent, true))
+				to.down.sent++
+			}
+			if !over {
+				r.After(20*ms, frame)
+			}
+		}
+		frame()
+		r.wait(3 * ms)
+	}
+	draw := func(most time.Duration) time.Duration { return time.Duration(r.Rand.Uint64() % uint64(most)) }
+	for i := range 60 {
+		if r.a.behindBy = 0; i%3 == 1 {
+			r.a.Pressed(r.Now())
+			r.a.SetHaste(3)
+			r.a.behindBy = draw(6 * patience)
+		}
+		r.wait(200*ms + draw(second))
+		r.a.takeOver(draw(100 * ms))
+	}
+	r.a.behindBy = 0
+	r.wait(second)
+	over = true
+	r.wait(2 * second)
+	for i, p := range r.phones {
+		p.up.bytes = r.phones[i^1].down.bytes // the rig counts only what a gateway takes
+	}
+	r.requireExactBills()
+}
