@@ -1253,7 +1253,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4196 | [A lost IMS packet has as much data rated as the IMS's](bug-4196-lost-ims-packets-move-data-into-their-group.md) | **Open** between phones and on N3 | `TestKnownALostIMSPacketMovesNoDataIntoItsGroup`, `TestAnIMSPacketThatIsLostBeforeItsGatewayMovesNoDataIntoItsGroup` |
 | 4197 | [A gateway's count passed for a rescuer's packets](bug-4020-a-rescued-ue-overdrew.md#a-gateways-count-passed-for-the-rescuers-packets-4197) | Fixed | `TestAUEThatIsRescuedAgainAndAgainSpendsJustItsCredit`, `TestWhatARescuedUESendsToAPhoneInVainIsNotSpent` |
 | 4198 | [A UE that was rescued twice spent a new balance twice](bug-4198-a-second-rescue-spent-a-new-balance-twice.md) | Fixed | `TestANewBalanceIsHeldAtASecondRescueWhileTheFirstIsUnsettled` |
-| 4199 | [A delivered text is `expired` if its edge is cut off](bug-4199-a-delivered-text-expired-behind-an-edge.md) | Fixed | `TestADeliveredSMSDoesNotExpireBehindACutOffEdge` |
+| 4199 | [A delivered text is `expired` if its edge is cut off](bug-4199-a-delivered-text-expired-behind-an-edge.md) | Fixed for the report; **open** for the second copy | `TestADeliveredSMSDoesNotExpireBehindACutOffEdge`, `TestAnSMSDoesNotComeAgainAfterARescue` |
 | 4220 | [An emergency request waited for a conditional handover](bug-4220-an-emergency-request-waited-for-a-conditional-handover.md) | Fixed | `TestAnEmergencyRequestDoesNotWaitForAConditionalHandover` |
 | 4221 | [An early Handover Required got only an Error Indication](bug-4221-handover-required-at-a-target.md) | Fixed | `TestHandoverRequiredBeforeHandoverNotifyFailsAsAHandover` |
 | 4222 | [A prepaid UE that sent to many phones took its edge's time](bug-4090-many-senders-silenced-an-edge.md) | Fixed | `TestAPrepaidUEThatSendsToManyPhonesHasARationOfCheckpoints` |
@@ -1271,7 +1271,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4255 | [`notify` ignored a long `Retry-After`, or a date](bug-4255-a-long-retry-after-was-ignored.md) | Fixed | `TestALongRetryAfterOutlastsItsRound` |
 | 4256 | [freeDiameter refused a node's certificate](bug-4256-no-origin-host-in-a-nodes-certificate.md) | Fixed | `TestANodesCertificateHasItsNameInDiameter` |
 | 4257 | [Segments reached Kannel garbled](bug-4257-segments-reached-kannel-garbled.md) | **Open** for segments that come apart | `TestAClientGetsSegmentsInCodingsThatItCanJoin` |
-| 4258 | [A home's outage doubled Kannel's waiting texts](bug-4258-an-outage-doubled-kannels-texts.md) | **Open** for a client that closes its connection | `TestASubmitBehindAStuckRequestIsRefusedForNow`, `TestARepeatOfAStuckSubmitTakesItsPlace` |
+| 4258 | [A home's outage doubled Kannel's waiting texts](bug-4258-an-outage-doubled-kannels-texts.md) | **Open** for a client that closes its connection | `TestASubmitBehindAStuckRequestIsRefusedForNow`, `TestARepeatOfATextThatWasSavedLateIsNotSavedAgain` |
 | 4259 | [A restore could choose IMS ranges that held the gNBs](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | Fixed; never released | `TestChosenRangesHoldNoGNB` |
 | 4260 | [The end of an inbox's page gave a long text two codings](bug-4257-segments-reached-kannel-garbled.md#a-pages-end-4260) | Fixed | `TestAPagesEndCutsNoLongText` |
 | 4261 | [A second restore cannot choose IMS ranges](bug-4007-a-restore-doubled-an-ims-address.md#what-the-fix-broke-4259-4261) | **Open** | None |
@@ -1290,3 +1290,19 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4400 | [A stall of under 800 ms sent old packets after a rescue](bug-4400-a-shorter-stall-sent-old-packets.md) | Fixed | `TestAnEdgeThatHasStalledForTooLongForACallDropsTheDownlinkThatHasWaited` |
 | 4401 | [Lanes took proven rounds off the bill](bug-4401-lanes-wrote-off-proven-rounds.md) | Fixed | `TestRoundsThatAreProvenBetweenTwoLostRequestsStayBilled` |
 | 4440 | [A target's stall dropped the calls that were arriving](bug-4440-a-stall-refused-arriving-calls.md) | Fixed | `TestShedding` |
+| 4300 | [An Ack keeps the only frame of a pause out](bug-4300-an-ack-keeps-a-pauses-frame-out.md) | Fixed | `TestShedding` |
+| 4301 | [An edge ends calls that would fit once its storm is over](bug-4301-calls-ended-for-a-storms-sake.md) | Fixed | `TestShedding` |
+| 4380 | [The lab took a pause for a gap after a frame had been overtaken](bug-4380-an-overtaken-frame-made-a-pause-a-gap.md) | Fixed | `TestOnlyTheNewestFrameSaysWhichTurnsHadNone` |
+| 4381 | [A caller who paused went to a core that did not know where the other end was](bug-4381-a-pausing-callers-target-was-not-briefed.md) | Fixed | `TestEachKindOfCallMovesWithinItsGap` |
+| 4382 | [A replica's death dropped the pausing calls of an edge that was short of time](bug-4382-a-lost-descriptor-dropped-a-pausing-call.md) | Fixed | `TestNoCallThatPausesDropsAsItsOnlyReplicaDies` |
+| 4383 | [A busy source dropped a frame that its gNB had handed back in time](bug-4383-a-busy-source-dropped-a-frame-that-came-back.md) | Fixed | `TestAFrameThatIsHandedBackToABusyEdgeFollowsItsUE` |
+| 4384 | [A slow handover dropped a pausing call where a steady one survived](bug-4384-a-descriptor-fell-into-the-move.md) | Fixed | `TestCallsThatPauseOutliveASlowMoveAsSteadyOnesDo` |
+| 4360 | [Idle moves began only to fail while their target was far behind](bug-4360-idle-moves-began-only-to-fail.md) | Fixed | `TestStorms` |
+| 4361 | [The answer to one repeated request held back all the others](bug-4361-one-answer-held-back-all-repeats.md) | Fixed | `TestTheAnswerToOneRepeatedRequestHoldsBackNoOther` |
+| 4340 | [A robbed pair waited for both members' stalls](bug-4340-a-robbed-pair-waited-for-both.md) | Fixed only while packets are shed | `TestOnlyAPressedEdgeDoesWithoutAMirrorThatIsSlow` |
+| 4341 | [Late acks and one lost datagram passed for a policer](bug-4341-late-acks-passed-for-a-policer.md) | Fixed | `TestOneLostDatagramDoesNotMakeLateAcksAPolicer` |
+| 4342 | [A storm alone unpaired a mirror that could have served](bug-4340-a-robbed-pair-waited-for-both.md) | Fixed; never released | `TestAStormAloneLeavesNoMirrorUnpairedThatIsAsSlowAsTheActiveMember` |
+| 4343 | [A late ack of Bulk passed for a queue](bug-4341-late-acks-passed-for-a-policer.md) | Fixed | `TestRobbedEdgesPassAStormsMessagesBesideALittleBulk` |
+| 4344 | [A starting member said that it was alone](bug-4344-a-starting-member-said-alone.md) | Fixed | `TestAProcessThatIsStartingDoesNotSayThatItServes` |
+| 4402 | [A gNB that was behind had its losses billed](bug-4402-a-slow-gnb-was-billed-blind.md) | Fixed | `TestAGNBThatIsBehindIsNotTakenForOneThatLimitsEcho` |
+| 4441 | [Stranded UEs kept two slow edges busy](bug-4441-stranded-ues-kept-slow-edges-busy.md) | **Open** | None |
