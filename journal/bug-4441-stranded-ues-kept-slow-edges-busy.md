@@ -11,6 +11,6 @@
 3. The target pages four times more, unless moves from that source are succeeding.
 4. Later rounds of a fetch ask every edge. Pages and questions share the target's inbox with the moves, which keeps it behind.
 
-That does not explain the six UEs, which had moved already.
+The six UEs were probably stranded like the others, behind an edge that had fled to the core which covered them.
 
 **Not tried.** A fetched UE could join the head of its line, and not fail. `isLateToMove` could hold for as long as the target is in reach. No test shows the bug yet.

@@ -17,7 +17,7 @@ The second was played in the pair's toy, as in a storm, with stalls of 10 to 40 
 | 25%, and 25% | 7 of 10 | 0 of 10 |
 | 40%, and 25% | 7 of 10 | 0 of 10 |
 
-With no takeover the mirror waits 15 s and begins afresh, so every call drops. The earlier rule shunned only a mirror that lost 45% of its time, and far more than its partner. Release 0.8.0 shuns none. Bug 4265 is this limit. It was then decided to keep the earlier threshold unless the edge sheds packets, and the reader did not see that change.
+With no takeover the mirror waits 15 s and begins afresh, so every call drops. The earlier rule shunned only a mirror that lost 45% of its time, and far more than its partner. Release 0.8.0 shuns none. Bug 4265 is this limit. It was then decided to keep the earlier threshold unless the edge sheds packets, and the reader did not see that change, c93d55be. The promise was then restored, and what is left is listed under 4265.
 
 ## Tried, with no find
 

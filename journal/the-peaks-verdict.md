@@ -106,7 +106,7 @@ All are of the worst pod. Both its edges were in turns of 20 ms or more from 16 
 | promise | cases | what the examples show |
 |---|--:|---|
 | `single_owner`, `stale_rejected` | 1, 18 | A UE in a call was never handed over, lost its cell as the window closed, and was taken by the other edge 4 to 6 s later. Its old edge was behind, and sent it a frame 31 to 126 ms after that commit. The old gNB took the frame, and the UE was not there to hear it. This is 2546 with no pause: an edge that is behind is enough. |
-| `atomic_handover` | 6 | In the two that were read, a UE had moved to its target by 18.9 s. It was off the air from 24.3 s until 41 or 43, when the core that had set took it under a new epoch. Not traced (4441). |
+| `atomic_handover` | 6 | In the two that were read, a UE's session was at the target core by 18.9 s. The UE was off the air from 24.3 s until 41 or 43, when the core that had set took it under a new epoch. The first has no completed handover, so its overloaded edge had probably only fled to the other core. It was then stranded like the rest, and counts because its owner covered it. That is not shown (4441). |
 
 For 25 s after the calls had ended, each of those edges still used 1.2 to 1.7 processors, and moved its 7,000 stranded UEs slowly. Even on such a machine that is several times their cost. The run has no profile (4441).
 
