@@ -2,7 +2,7 @@
 
 **The problem.** In `standard-disaster` with 10,000 calls the nodes took 131 processor-seconds and the gateways 28, against the edges' 60. In `standard-storm` they took 137, for a floor of 32.
 
-**The result is small: about 4% at the nodes, and 7% at the gateways.** No large waste was found.
+**The result is small: about 4% at the nodes, of which over half was given back, and 7% at the gateways.** No large waste was found.
 
 ## Where the time goes
 
@@ -37,12 +37,14 @@ One pair of runs with 5,000 calls had the first three changes together. Each sho
 |---|---|---|
 | While the far end pauses, a call's Acks share the gateway's datagrams of voice | A gateway's sends fell by 38% | Gateways 13.8 to 12.9 |
 | Runs are padded from two datagrams on, while no route has been short of room | An anchor's fell by 7%, and a serving replica's by 11% | Anchors 25.8 to 25.3; the source 15.9 to 15.7 |
-| A node that relays 400 datagrams a second turns every 2 ms | Its turns fell by 25 to 35% | The plane that only relays 7.2 to 6.0; the target 22.4 to 21.3 |
+| A node that relays 400 datagrams a second turns every 2 ms. **Taken out again.** | Its turns fell by 25 to 35% | The plane that only relays 7.2 to 6.0; the target 22.4 to 21.3 |
 | A busy node's turn lengthens, up to double, as it comes to lose 24% of its time | Not counted | Not measured by itself |
 
 The nodes went from 79.2 to 75.9 s, and the median delay from 45.4 to 45.7 ms. The times of the second row are within the noise, as [an earlier trial's](no-trunk.md#each-change-by-itself) were. It is kept for networks on which each send is dear.
 
-**The costs.** A relayed second leg is up to 1 ms later, and so is a first leg on a detour. A robbed node adds up to 1 ms a hop. The Acks of calls are marked EF between a gateway and an anchor.
+**[The relay's longer turn](paths/longer-turns-for-a-relay.patch) failed `TestTroubleMakesNoWork`.** Behind a thin card the mesh then sent just over 1.10 times a calm storm's datagrams, where it sends 1.08, and the calm storm's rose by 1%. That is 1322 made worse. So the change went, and with it over half of the nodes' gain.
+
+**The costs.** A robbed node adds up to 1 ms a hop. The Acks of calls are marked EF between a gateway and an anchor.
 
 ## Not built
 

@@ -17,8 +17,6 @@ const (
 	longestTurn   = 3 * time.Millisecond
 	longestTurnAt = 400_000
 	lengthening   = 3
-	// A node that relays relayingAt datagrams a second has a turn's work whenever it looks, and nearly all of that is second legs.
-	relayingAt = 400
 	// A loop that waits for its processor makes all its machine's loops wait. Its turn doubles as it comes to lose starvedAt of its time.
 	starvedAt = 2 * mono.MuchSteal
 	// Packets of bulkBytes fill their datagrams without waiting. A longer turn would only slow TCP.
@@ -43,24 +41,20 @@ type pace struct {
 
 	since          mono.Time // when this window began
 	packets, bytes int
-	relayed        int // datagrams
 	steal          mono.Steal
 	worked         time.Duration
 	percent        time.Duration // of its time that it has worked, over the last several windows
 }
 
 // count takes what a turn has read, and how long it has worked.
-func (p *pace) count(now mono.Time, packets, relayed, bytes int, worked time.Duration) {
-	p.packets, p.relayed, p.bytes, p.worked = p.packets+packets+relayed*packetsPerRelayed, p.relayed+relayed, p.bytes+bytes, p.worked+worked
+func (p *pace) count(now mono.Time, packets, bytes int, worked time.Duration) {
+	p.packets, p.bytes, p.worked = p.packets+packets, p.bytes+bytes, p.worked+worked
 	window := now.Sub(p.since)
 	if window < paceWindow {
 		return
 	}
 	perS := time.Duration(p.packets) * time.Second / window
 	wanted := max(min(busyTurn*perS/busyAt, busyTurn), min(longestTurn*perS/longestTurnAt, longestTurn))
-	if time.Duration(p.relayed)*time.Second/window >= relayingAt {
-		wanted = max(wanted, busyTurn)
-	}
 	wanted += wanted * time.Duration(min(p.steal, starvedAt)) / time.Duration(starvedAt)
 	p.turn = max(p.least, min(wanted, lengthening*p.least))
 	bulk := p.bytes > p.packets*bulkBytes
@@ -70,5 +64,5 @@ func (p *pace) count(now mono.Time, packets, relayed, bytes int, worked time.Dur
 	p.percent += (100*p.worked/window - p.percent) / 4
 	p.pressed.Store(p.percent > pressedPercent && perS >= pressedFrom)
 	p.crowded = p.pressed.Load() && perS >= crowdedFrom && !bulk
-	p.since, p.packets, p.relayed, p.bytes, p.worked = now, 0, 0, 0, 0
+	p.since, p.packets, p.bytes, p.worked = now, 0, 0, 0
 }

@@ -12,14 +12,12 @@ func TestTurnsLengthenAndCollectionsWaitWithTheLoad(t *testing.T) {
 	for name, c := range map[string]struct {
 		bundle, works    time.Duration // in each millisecond
 		packets, ofSize  int
-		relayed          int
 		steal            mono.Steal
 		turn             time.Duration
 		pressed, crowded bool
 	}{
 		"a few calls":                     {bundle: ms, packets: 2, ofSize: 100, turn: ms},
 		"a storm":                         {bundle: ms, works: ms / 4, packets: 150, ofSize: 100, turn: 2 * ms},
-		"a relay":                         {bundle: ms, relayed: 1, turn: 2 * ms},
 		"a storm on a crowded machine":    {bundle: ms, packets: 150, ofSize: 100, steal: 6, turn: 5 * ms / 2},
 		"a storm on a robbed machine":     {bundle: 3 * ms, packets: 150, ofSize: 100, steal: 40, turn: 4 * ms},
 		"a few calls on a robbed machine": {bundle: ms, packets: 2, ofSize: 100, steal: 40, turn: ms},
@@ -33,7 +31,7 @@ func TestTurnsLengthenAndCollectionsWaitWithTheLoad(t *testing.T) {
 	} {
 		p := pace{least: c.bundle, steal: c.steal}
 		for i := range 1000 {
-			p.count(mono.Time(0).Add(time.Duration(i)*ms), c.packets, c.relayed, c.packets*c.ofSize+c.relayed*1400, c.works)
+			p.count(mono.Time(0).Add(time.Duration(i)*ms), c.packets, c.packets*c.ofSize, c.works)
 		}
 		if p.turn != c.turn || p.pressed.Load() != c.pressed || p.crowded != c.crowded {
 			t.Errorf("%s: a turn of %v, pressed is %v, and crowded %v", name, p.turn, p.pressed.Load(), p.crowded)

@@ -328,6 +328,6 @@ func (l *PacketLoop) measure(datagrams []udp.Datagram, worked time.Duration) {
 	l.places.received += len(datagrams)
 	l.places.dataBytes += turn.DataBytes
 	turn.Queue, turn.Spare = queue, l.pace.turn-worked
-	l.pace.count(l.now, turn.Packets, relayed, bytes, worked)
+	l.pace.count(l.now, turn.Packets+relayed*packetsPerRelayed, bytes, worked)
 	l.pressure.Turned(&l.governor, l.now, turn)
 }
