@@ -34,7 +34,7 @@ This page lists only the key decisions. [faults.md](faults.md) lists every bug w
 
 - **Cost is measured against [the hardware's limit](towards-the-roofline.md):** for [a call](cost-of-a-call.md), [a handover](handover-cost.md) and [an edge](edge-cost.md).
 - **An edge has [lanes](lanes.md),** and checks a steady call [once in an interval](a-calls-interval.md). [A trunk to its core](no-trunk.md) lost. [One that falls behind](an-edge-that-falls-behind.md) must not blame its links or its core. [Its turns](an-edges-turns.md) are 4 ms long. [What a frame causes there](a-frames-steps.md) says why it is still far from its floor.
-- **[A collapse](where-a-collapse-goes.md) was one edge's, on an idle machine.** So [lateness costs no more](lateness-costs-no-more.md), also [for procedures](procedures-when-late.md), and an edge carries [ten thousand calls](ten-thousand-calls.md). [A robbed edge](a-robbed-edge.md) and [the nodes](the-nodes-turns-and-sends.md) gained less.
+- **[A collapse](where-a-collapse-goes.md) was one edge's, on an idle machine.** So [lateness costs no more](lateness-costs-no-more.md), also [for procedures](procedures-when-late.md), and an edge carries [ten thousand calls](ten-thousand-calls.md). [A robbed edge](a-robbed-edge.md) and [the nodes](the-nodes-turns-and-sends.md) gained less. [The comparison](the-quicker-edge-in-turn.md) has each target.
 - **Leadership and calls leave [a slow machine](slow-machines.md),** which knows itself by how late it wakes.
 - **Many machines showed what one could not:** [235 of them](many-machines.md), [a carrier's peak](peak-with-recorders.md) and [300 cores](growth-on-many-machines.md). [The standard peak](the-peaks-verdict.md) fails on its slowest machines.
 

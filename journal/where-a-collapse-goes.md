@@ -119,3 +119,82 @@ Processor-seconds in 34 s: edges 154, for a floor of 21.1; nodes 123, for a floo
 | As a fault struck | 1% | 100% | 100% |
 | Stolen from its host just then | 17% | 14% | 14% |
 
+## After it
+
+[The comparison](the-quicker-edge-in-turn.md) has the figures of a quiet machine. These two are of 0d923b39, with the seeds above, on the same host as before. **It was then stealing far more, and both still collapsed.** So did 15,000 UEs, with 1,209 s stolen. No promise broke.
+
+They show what the gains rest on. An edge now uses five or six processors when it is late, where it used two. A host that has none to give takes that away, and may charge for helpers that linger. That was not measured apart. With the thief, this host again shows much time in the kernel, even at rest, which is not traced.
+
+### 10,000 UEs, with 878 s stolen
+
+standard-disaster.yaml, seed 28002. Hosts: 1. Processors: 32. Verdict: fail. Calls dropped: 9900 of 9900. Gap: 3915.8 ms, and 40632.3 at its p99.9. Longest storm: 15.0 s.
+Processor-seconds in 18 s: edges 83, for a floor of 23.1; nodes 135, for a floor of 63.2; the lab 72.
+
+|  | attach | staging 1 | N2 handovers 1 | paging 1 | bills |
+|---|---|---|---|---|---|
+| Begins at, s | -35.5 | -1.0 | 4.0 | 14.0 | 18.0 |
+| Units | 10000 | 30000 | 10000 | 129 |  |
+| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 2.0/3.0/3.2 | 1.5/1.9/2.2 | 6.5/11.9/15.0 | 6.7/6.9/9.6 |  |
+| **Machines done:** half/90%/last, s | 3.2/3.2/3.2 of 18 | 2.1/2.2/2.2 of 9 | 14.8/15.0/15.0 of 20 | 7.4/9.6/9.6 of 9 | 19.8/48.9/49.0 of 36 |
+| One request: typical/slowest 1%, ms | 1915/2994 |  | 305/2302 | 6103/6144 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 16/21/3/47/13 | 33/22/1/27/17 | 26/21/1/42/11 | 14/15/1/42/28 | 6/6/0/11/76 |
+| Edges, processors: computing/kernel/disk/queued | 1.1/1.0/0.0/1.9 | 3.5/2.5/0.0/1.4 | 2.4/1.7/0.0/5.4 | 1.0/0.8/0.0/1.6 | 0.2/0.2/0.0/0.0 |
+| Nodes, likewise | 3.1/4.9/5.3/13.3 | 4.2/3.0/0.0/7.3 | 3.9/3.6/1.7/17.6 | 2.5/3.2/0.9/7.5 | 1.7/1.6/0.1/0.2 |
+| The lab and its gateways, likewise | 1.3/1.2/0.0/2.8 | 3.3/1.7/0.0/3.0 | 2.3/1.6/0.0/6.1 | 1.1/1.1/0.0/2.1 | 0.5/0.4/0.0/0.1 |
+| Busiest edge, %: processor/its top thread/asleep | 117/24/24 | 557/67/0 | 210/33/2 | 134/26/24 | 19/8/71 |
+| Busiest node, likewise | 53/14/8 | 34/23/59 | 33/16/32 | 25/11/59 | 19/8/78 |
+| **The last,** and why | no tail: 55% stolen, 84% busy | no tail: 32% stolen, 82% busy | no tail: kill, 47% stolen, 88% busy | edge-plane-2.0.0: 59% stolen | plane-2.0.0: 48% stolen |
+
+| 10000 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 3571.1 | 26690.1 | 43884.3 |
+| Downlink: last frame until the UE leaves | 248.4 | 13227.5 | 12126.6 |
+| Retune | 3.2 | 15.8 | 11.1 |
+| Retuned until the target commits | 48.8 | 531.8 | 396.9 |
+| Downlink: commit until the first frame | 141.7 | 1833.2 | 736.2 |
+| Uplink: the frames' phase, and a longer path | 26.8 | 2355.9 | 9390.6 |
+| A silence at another time, or an unfinished move | 3122.1 | 8745.8 | 21242.9 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 46% | 9% | 20% |
+| Between two UEs | 2% | 6% | 0% |
+| To a ground core | 0% | 0% | 0% |
+| As a fault struck | 20% | 74% | 100% |
+| Stolen from its host just then | 46% | 46% | 49% |
+
+### A share of 0.6, with 211 s stolen besides
+
+standard-storm.yaml, seed 28003. Hosts: 1. Processors: 32. Verdict: fail. Calls dropped: 2110 of 2625. Gap: 130.0 ms, and 495.1 at its p99.9. Longest storm: 17.1 s.
+Processor-seconds in 34 s: edges 220, for a floor of 24.5; nodes 139, for a floor of 40.4; the lab 72.
+
+|  | attach | staging 1 | N2 handovers 1 | idle moves 1 | paging 1 | staging 2 | N2 handovers 2 | idle moves 2 | paging 2 | bills |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Begins at, s | -10.4 | -1.0 | 4.0 | 4.0 | 14.0 | 4.0 | 19.0 | 19.0 | 29.0 | 34.0 |
+| Units | 24750 | 75000 | 6448 | 18302 | 18556 | 74988 | 6667 | 18083 | 15608 |  |
+| **Limit,** s | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 | 0.06 |
+| Units done: half/90%/all, s | 4.1/7.3/8.1 | 1.4/1.8/2.2 | 2.8/4.7/8.5 | 6.8/8.7/9.1 | 11.6/17.8/23.5 | 7.1/9.0/9.8 | 3.7/8.0/10.4 | 12.2/15.6/17.1 | 4.1/6.8/8.5 |  |
+| **Machines done:** half/90%/last, s | 8.1/8.1/8.1 of 7 | 2.2/2.2/2.2 of 3 | 8.5/8.5/8.5 of 9 | 9.1/9.1/9.1 of 9 | 21.7/23.5/23.5 of 8 | 9.8/9.8/9.8 of 6 | 10.4/10.4/10.4 of 14 | 17.1/17.1/17.1 of 14 | 3.7/8.5/8.5 of 8 | 12.9/15.1/15.2 of 18 |
+| One request: typical/slowest 1%, ms | 1278/1704 |  | 167/734 | 58/121 | 799/9716 |  | 195/1264 | 94/269 | 1948/5595 |  |
+| Hosts of phones, %: computing/kernel/disk/stolen/idle | 12/12/1/2/74 | 18/14/0/1/66 | 23/19/1/7/51 | 22/19/1/7/52 | 20/21/1/15/44 | 22/18/1/6/53 | 22/23/1/22/33 | 21/22/1/16/40 | 19/20/1/8/52 | 6/20/0/14/60 |
+| Edges, processors: computing/kernel/disk/queued | 0.9/2.1/0.0/0.1 | 1.9/3.0/0.0/0.1 | 2.5/4.0/0.0/0.6 | 2.5/4.0/0.0/0.6 | 2.1/4.4/0.0/1.7 | 2.5/4.0/0.0/0.5 | 2.3/4.5/0.0/2.8 | 2.4/4.4/0.0/2.1 | 2.2/4.3/0.0/0.8 | 0.4/4.6/0.0/0.7 |
+| Nodes, likewise | 2.2/1.5/0.7/0.1 | 2.2/1.1/0.1/0.1 | 2.9/1.4/0.5/0.4 | 2.9/1.3/0.5/0.4 | 2.5/1.5/0.5/1.0 | 2.8/1.3/0.4/0.3 | 2.8/1.9/0.7/1.6 | 2.8/1.7/0.6/1.2 | 2.5/1.3/0.3/0.4 | 1.3/0.9/0.1/0.3 |
+| The lab and its gateways, likewise | 1.1/0.5/0.0/0.0 | 1.7/0.3/0.0/0.0 | 1.9/0.5/0.0/0.2 | 1.9/0.5/0.0/0.1 | 1.6/0.6/0.0/0.4 | 1.9/0.5/0.0/0.1 | 1.8/0.7/0.0/0.6 | 1.7/0.6/0.0/0.4 | 1.4/0.5/0.0/0.2 | 0.4/0.3/0.0/0.1 |
+| Busiest edge, %: processor/its top thread/asleep | 158/27/61 | 342/35/100 | 297/31/69 | 300/31/69 | 211/24/45 | 304/32/66 | 212/25/42 | 258/29/42 | 295/32/42 | 131/12/65 |
+| Busiest node, likewise | 40/14/52 | 39/28/50 | 49/28/55 | 49/29/56 | 35/19/51 | 49/29/54 | 41/17/48 | 37/16/55 | 35/18/72 | 23/9/84 |
+| **The last,** and why | no tail: waiting | no tail: waiting | no tail: waiting | no tail: waiting | no tail: 27% stolen | no tail: waiting | no tail: cut, 33% stolen | no tail: cut, 28% stolen | edge-plane-3.0.0: 18% stolen, 5.2 times the work | plane-3.0.0: 34% stolen |
+
+| 5436 handovers of calls, ms | typical | slowest 1% | slowest 0.1% |
+|---|---|---|---|
+| **Gap:** these steps, less a frame's 20 | 130.2 | 360.4 | 497.9 |
+| Downlink: last frame until the UE leaves | 1.7 | 6.4 | 17.3 |
+| Retune | 5.2 | 17.7 | 10.0 |
+| Retuned until the target commits | 25.7 | 133.3 | 100.3 |
+| Downlink: commit until the first frame | 6.3 | 150.8 | 131.4 |
+| Uplink: the frames' phase, and a longer path | 0.3 | 7.8 | 0.0 |
+| A silence at another time, or an unfinished move | 111.0 | 64.4 | 259.0 |
+| Limit: a radio round trip | 8.0 | 8.0 | 8.0 |
+| Of the uplink | 61% | 16% | 50% |
+| Between two UEs | 6% | 33% | 100% |
+| To a ground core | 6% | 64% | 50% |
+| As a fault struck | 23% | 0% | 0% |
+| Stolen from its host just then | 22% | 21% | 23% |
