@@ -4,7 +4,7 @@
 
 | target | 0.8.0 | now | verdict |
 |---|---|---|---|
-| 10,000 calls through `standard-disaster`, none dropped | 386 to 2,218 dropped | 6, 0, 0 | Missed in one run, by silences of up to 313 ms |
+| 10,000 calls through `standard-disaster`, none dropped | 386 to 2,218 dropped | 6, 0, 0 | Missed in one run, with gaps of up to 313 ms |
 | No drop and nobody stranded with 60% stolen | Nine calls in ten, and 4,073 to 9,439 UEs | 6, 0, 0; and 0, 190, 0 | Missed in two runs |
 | A p99.9 of 100 ms with 30% stolen | 141 to 155 | 129 to 139 | Missed |
 | 0.8 of the edges' processor time | 79 to 91 s | 77 to 84 s | Missed. The medians give 0.91, which is within the old range. |
