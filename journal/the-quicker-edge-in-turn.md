@@ -12,6 +12,19 @@
 | 60 ms with pauses | 110 to 124 | 45 to 50 | Met, largely by [a fix of the measure](bug-4380-an-overtaken-frame-made-a-pause-a-gap.md) |
 | Every promise at the peak | No verdict | Three broken, in one pod | [Missed](the-peaks-verdict.md) |
 
+Three more seeds, 28201 to 28203, were played with 0d923b39, which differs only in a relay's turns. The host stole 17 s of the first run of 10,000, and none of the others. No promise broke.
+
+| | 0.8.0 | now |
+|---|---|---|
+| 10,000 calls: dropped | 5,141; 1,054; 1,732 | 0, 0, 0 |
+| The gap's p99.9, ms | 549, 444, 451 | 58, 43, 47 |
+| Edges' processor time, s | 55, 51, 51 | 73, 50, 52 |
+| 60% stolen: dropped | 2,625; 2,063; 2,509 | 0, 0, 0 |
+| UEs stranded | 6,837; 9,050; 8,326 | 0, 0, 69 |
+| The longest wait for service, s | 15, 19, 15 | 10.6, 1.5, 6.3 |
+
+So five runs of six carried 10,000 calls with no drop. With 60% stolen, five of six dropped none, and three of six also stranded nobody.
+
 The aims of 25,000 calls and of 70% stolen were not played.
 
 ## What it cost

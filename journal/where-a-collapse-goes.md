@@ -121,7 +121,24 @@ Processor-seconds in 34 s: edges 154, for a floor of 21.1; nodes 123, for a floo
 
 ## After it
 
-[The comparison](the-quicker-edge-in-turn.md) has the figures of a quiet machine. These two are of 0d923b39, with the seeds above, on the same host as before. **It was then stealing far more, and both still collapsed.** So did 15,000 UEs, with 1,209 s stolen. No promise broke.
+These are of 0d923b39 on 32 quiet processors, with seed 28203 and nothing stolen by the host. [The comparison](the-quicker-edge-in-turn.md) has the other runs. The limit of each phase is still one round trip, 0.06 s.
+
+| | 10,000 UEs: N2 handovers | A share of 0.6: N2 handovers 1 | idle moves 1 | paging 1 |
+|---|---|---|---|---|
+| Calls dropped; UEs stranded, in the run | 0; 0 | 0; 69 | | |
+| Processor-seconds in the run, and their floor: edges; nodes | 52 for 5.2; 86 for 12.7 | 110 for 10.8; 84 for 18.9 | | |
+| Units done: half/90%/all, s | 1.8/3.0/3.5 | 2.6/4.0/7.5 | 5.8/7.3/7.6 | 3.1/5.2/9.6 |
+| **Machines done:** half/90%/last, s | 3.4/3.5/3.5 of 20 | 7.5/7.5/7.5 of 9 | 7.6/7.6/7.6 of 9 | 8.6/9.6/9.6 of 8 |
+| The host, %: computing/kernel/disk/stolen/idle | 39/18/0/0/42 | 14/9/0/0/77 | 14/9/0/0/77 | 15/9/0/0/76 |
+| Edges, processors: computing/kernel/disk/queued | 4.1/1.4/0.0/1.1 | 1.8/1.5/0.0/1.7 | 1.8/1.5/0.0/1.7 | 2.0/1.6/0.0/1.8 |
+| Busiest edge, %: processor/its top thread/asleep | 291/61/0 | 177/23/43 | 177/23/43 | 213/25/65 |
+| **The last,** and why | no tail: kill | no tail: waiting | no tail: waiting | crowd-2: waiting |
+
+Handovers and idle moves now keep their schedules. Under the thief, paging is what is late: its last tenth takes over 4 s more. Edges still take ten times their floor.
+
+## After it, on a crowded host
+
+These two are of the same build, with the first seeds, on the same host as before. **It was then stealing far more, and both still collapsed.** So did 15,000 UEs, with 1,209 s stolen. No promise broke.
 
 They show what the gains rest on. An edge now uses five or six processors when it is late, where it used two. A host that has none to give takes that away, and may charge for helpers that linger. That was not measured apart. With the thief, this host again shows much time in the kernel, even at rest, which is not traced.
 
