@@ -1306,3 +1306,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4344 | [A starting member said that it was alone](bug-4344-a-starting-member-said-alone.md) | Fixed | `TestAProcessThatIsStartingDoesNotSayThatItServes` |
 | 4402 | [A gNB that was behind had its losses billed](bug-4402-a-slow-gnb-was-billed-blind.md) | Fixed | `TestAGNBThatIsBehindIsNotTakenForOneThatLimitsEcho` |
 | 4441 | [Stranded UEs kept two slow edges busy](bug-4441-stranded-ues-kept-slow-edges-busy.md) | **Open** | None |
+| 4442 | [Kamailio crashed as it connected](bug-4442-kamailio-crashed-as-it-connected.md) | **Open**; in Kamailio | None |
