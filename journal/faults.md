@@ -1307,3 +1307,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 4402 | [A gNB that was behind had its losses billed](bug-4402-a-slow-gnb-was-billed-blind.md) | Fixed | `TestAGNBThatIsBehindIsNotTakenForOneThatLimitsEcho` |
 | 4441 | [Stranded UEs kept two slow edges busy](bug-4441-stranded-ues-kept-slow-edges-busy.md) | **Open** | None |
 | 4442 | [Kamailio crashed as it connected](bug-4442-kamailio-crashed-as-it-connected.md) | **Open**; in Kamailio | None |
+| 4443 | [On a large machine the tunnel's tests could not fail CI](bug-4443-the-tunnels-tests-could-not-fail.md) | Fixed | None |
